@@ -12,7 +12,11 @@ import (
 // leavingCopies returns what the ledger has under a name.
 func leavingCopies(snapshot *placement.Snapshot, ref history.Ref) (all []client.LeavingCopy) {
 	scales := ledger.NewScales(snapshot, ledger.Listed(copies.FleetOf(snapshot)))
+	leases := ledger.LeasesOf(snapshot)
 	for e := range ledger.Named(snapshot, ref.Table, ref.Name) {
+		if len(e.Servers) == 0 {
+			continue
+		}
 		leaving := client.LeavingCopy{ID: e.ID}
 		if v := scales.Weakest(e); !v.Safe() {
 			leaving.AwaitsTable, leaving.AwaitsSegment = v.Table, v.Name
@@ -20,7 +24,7 @@ func leavingCopies(snapshot *placement.Snapshot, ref history.Ref) (all []client.
 		for _, id := range e.Servers {
 			if server, exists := snapshot.Server(id); exists {
 				leaving.Server, leaving.Orphan, leaving.Growing = lines.Server(server), e.IsOrphan(id), e.MayBeAhead(id)
-				leaving.Leased = scales.LeasedUpTo(ledger.LeasesOf(snapshot), id, e.Ref) != 0
+				leaving.Leased = scales.LeasedUpTo(leases, id, e.Ref) != 0
 				all = append(all, leaving)
 			}
 		}

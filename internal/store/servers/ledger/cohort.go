@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/tidemark/tidemark/placement"
 )
 
 // cohort is the entries of one table that have the same Version and Ends, in order of id. A range of successors
@@ -44,4 +46,47 @@ func (c cohort) from(ref Ref) cohort {
 		return nil
 	}
 	return c
+}
+
+// endings are a table's entries that have Ends.
+type endings struct {
+	cohorts []cohort
+	// weak has those of cohorts[:weighed] that can lower a verdict. There are seldom any, so a range need not meet the rest.
+	weak    []weakCohort
+	weighed int
+}
+
+type weakCohort struct {
+	cohort
+	verdict Verdict
+}
+
+func (s *Scales) endingsOf(table string) *endings {
+	if s.endings[table] == nil {
+		all := slices.DeleteFunc(slices.Collect(entries(s.snapshot, entryPrefix+field(table))), func(e Entry) bool { return e.Ends == nil })
+		s.endings[table] = &endings{cohorts: cohortsOf(all)}
+	}
+	return s.endings[table]
+}
+
+// ended returns a table's entries that have Ends, the latest first.
+func (s *Scales) ended(table string) []cohort { return s.endingsOf(table).cohorts }
+
+// weighEnded takes what the versions from since on have put in the place of any part of a range.
+func (s *Scales) weighEnded(ref Ref, since placement.Version) Verdict {
+	v, all := Verdict{Reach: Whole}, s.endingsOf(ref.Table)
+	// A cohort leads only to later versions, so to weigh it never takes this loop further.
+	for ; all.weighed < len(all.cohorts) && all.cohorts[all.weighed][0].Version >= since; all.weighed++ {
+		c := all.cohorts[all.weighed]
+		if verdict := s.weighEnds(c[0].Ends); verdict != v {
+			all.weak = append(all.weak, weakCohort{c, verdict})
+		}
+	}
+	n := sort.Search(len(all.weak), func(i int) bool { return all.weak[i].cohort[0].Version < since })
+	for i := n - 1; i >= 0 && v.Safe(); i-- {
+		if w := &all.weak[i]; w.from(ref) != nil {
+			v = v.with(w.verdict)
+		}
+	}
+	return v
 }

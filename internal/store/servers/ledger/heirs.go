@@ -290,7 +290,7 @@ func (s *Scales) weighNamed(heirs []successor) Verdict {
 	v := Verdict{Reach: Whole}
 	for _, heir := range heirs {
 		heir.Waived = true // Only force can have left it to external servers.
-		v = v.with(s.weigh(heir, sinceEver)).with(s.weighEnds(s.namesakeEnds(heir.Ref, sinceEver)))
+		v = v.with(s.weigh(heir, sinceEver)).with(s.weighNamesakes(heir.Ref, sinceEver))
 		if holder, found := s.snapshot.Table(heir.Table).Lookup(heir.Name); found && holder.ID != heir.ID {
 			heir.ID = holder.ID
 			v = v.with(s.weigh(heir, sinceEver))

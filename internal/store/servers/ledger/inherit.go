@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -18,7 +19,9 @@ const (
 type inheritance struct {
 	*Scales
 	heirs   Heirs
-	lineage map[placement.Version][]successor
+	lineage *tracer[[]successor]
+	// lost has the entries that were written off under each name. They share its replacements.
+	lost map[loss][]*Entry
 	// bequests has only Last and ReadTo. Many entries lead to one version, whose successors are added once.
 	bequests map[bequest]heirs
 	commits  map[placement.Version]commits
@@ -31,6 +34,12 @@ type bequest struct {
 	end    placement.Version
 }
 
+// loss is a name under which a server's copies were written off.
+type loss struct {
+	server      placement.ServerID
+	table, name string
+}
+
 // commits sums up a list of successors.
 type commits struct {
 	sealed, growing int
@@ -38,13 +47,15 @@ type commits struct {
 }
 
 func newInheritance(snapshot *placement.Snapshot) *inheritance {
-	return &inheritance{
+	in := &inheritance{
 		Scales: NewScales(snapshot, Listed(copies.FleetOf(snapshot))), heirs: Heirs{},
-		lineage: map[placement.Version][]successor{}, bequests: map[bequest]heirs{}, commits: map[placement.Version]commits{},
+		lost: map[loss][]*Entry{}, bequests: map[bequest]heirs{}, commits: map[placement.Version]commits{},
 	}
+	in.lineage = newTracer(snapshot, in.traceBrought)
+	return in
 }
 
-// trim writes off the ended copies of dead servers whose entries have grown too many or too large.
+// trim writes off the ended copies of dead servers whose entries have grown too many or too large, or hold up a crowded name.
 func (in *inheritance) trim(all []*revised) {
 	ended, leases := map[placement.ServerID][]*revised{}, LeasesOf(in.snapshot)
 	for _, e := range all {
@@ -63,7 +74,7 @@ func (in *inheritance) trim(all []*revised) {
 	}
 	for id, entries := range ended {
 		for _, e := range entries {
-			if (len(entries) > maxEnded || in.commitsFollowed(&e.Entry) > maxCommits) && in.Weakest(e.Entry).Safe() {
+			if (len(entries) > maxEnded || e.crowded || in.commitsFollowed(&e.Entry) > maxCommits) && in.Weakest(e.Entry).Safe() {
 				e.WriteOff(id)
 				e.changed = true
 			}
@@ -106,9 +117,11 @@ func (in *inheritance) bequeath(e *Entry) {
 	if len(e.writtenOff) == 0 {
 		return
 	}
-	ends := append(in.ends(e.Ref, e.Version), in.namesakeEnds(e.Ref, e.Version)...)
+	var ends []placement.Version
 	if e.IsRange() {
-		ends = append(ends, in.laterEnds(e)...)
+		ends = append(in.ends(e.Ref, e.Version), in.laterEnds(e)...)
+	} else {
+		ends = in.nameEnds(e.Ref, e.Version)
 	}
 	holder, held := in.snapshot.Table(e.Table).Lookup(e.Name)
 	for _, server := range e.writtenOff {
@@ -116,24 +129,55 @@ func (in *inheritance) bequeath(e *Entry) {
 		if held {
 			in.heirs.add(server, e.Ref, e.ReadTo, successor{Ref: RefOf(e.Table, &holder), Growing: holder.Growing})
 		}
-		in.keepName(server, e.Ref, ends)
 		for _, end := range ends {
 			in.note(bequest{server, e.Table, end}, e.LastID(), e.ReadTo)
 		}
+		if e.IsRange() {
+			in.keepName(server, e.Ref, in.anyWide(ends))
+			continue
+		}
+		at := loss{server, e.Table, e.Name}
+		in.lost[at] = append(in.lost[at], e)
 	}
 }
 
+// bequeathReplacements makes heirs of what has replaced a name's segments. Each replacement is noted once, for all the copies before it.
+func (in *inheritance) bequeathReplacements(at loss, lost []*Entry) {
+	slices.SortFunc(lost, func(a, b *Entry) int { return cmp.Compare(a.Version, b.Version) })
+	var before heirs
+	var lastWide placement.Version
+	rest := lost
+	for _, later := range slices.Backward(in.replacementsOf(everyHolder(at.table, at.name)).since(lost[0].Version)) {
+		for ; len(rest) > 0 && rest[0].Version <= later.Version; rest = rest[1:] {
+			before.add(heirs{Last: rest[0].ID, ReadTo: rest[0].ReadTo})
+		}
+		for _, end := range later.Ends {
+			in.note(bequest{at.server, at.table, end}, before.Last, before.ReadTo)
+		}
+		if in.anyWide(later.Ends) {
+			lastWide = later.Version
+		}
+	}
+	for _, e := range lost {
+		in.keepName(at.server, e.Ref, e.Version <= lastWide || in.anyWide(in.nameEnds(e.Ref, e.Version)))
+	}
+}
+
+func (in *inheritance) anyWide(ends []placement.Version) bool {
+	return slices.ContainsFunc(ends, func(end placement.Version) bool { return isWide(in.lineage.of(end)) })
+}
+
 // keepName adds to [heirs.Names], in the record that has the copy's heirs in its own table.
-func (in *inheritance) keepName(server placement.ServerID, ref Ref, ends []placement.Version) {
+func (in *inheritance) keepName(server placement.ServerID, ref Ref, wide bool) {
 	at := estate{server: server, from: ref.Table, in: ref.Table}
-	if slices.ContainsFunc(ends, func(end placement.Version) bool { return isWide(in.broughtSince(end)) }) {
+	if wide {
 		at.from = anyTable
 	}
 	in.heirs.addTo(at, namesakesOf(ref))
 }
 
 func (in *inheritance) note(b bequest, last placement.SegmentID, readTo Reach) {
-	if isWide(in.broughtSince(b.end)) {
+	if isWide(in.lineage.of(b.end)) {
 		b.from = anyTable
 	}
 	h := in.bequests[b]
@@ -151,8 +195,11 @@ func isWide(list []successor) bool {
 
 // edits returns what records all that has been bequeathed.
 func (in *inheritance) edits() []Edit {
+	for at, lost := range in.lost {
+		in.bequeathReplacements(at, lost)
+	}
 	for b, h := range in.bequests {
-		in.heirs.add(b.server, Ref{Table: b.from, ID: h.Last}, h.ReadTo, in.broughtSince(b.end)...)
+		in.heirs.add(b.server, Ref{Table: b.from, ID: h.Last}, h.ReadTo, in.lineage.of(b.end)...)
 	}
 	return in.heirs.Missing(in.snapshot)
 }
@@ -186,22 +233,38 @@ func (in *inheritance) follow(spent []Entry) {
 	}
 }
 
-// broughtSince returns a version's successors, and their descendants. It walks as [Scales.weigh] does.
-func (in *inheritance) broughtSince(version placement.Version) []successor {
-	if _, known := in.lineage[version]; !known {
-		all := successorsOf(in.snapshot, version)
-		later := map[placement.Version]Reach{}
-		for _, s := range all {
-			for _, end := range in.ends(s.Ref, version+1) {
-				later[end] = max(later[end], s.ReadTo)
-			}
+// traceBrought returns a version's successors, and their descendants. It walks as [Scales.weigh] does.
+func (in *inheritance) traceBrought(version placement.Version) []successor {
+	all := successorsOf(in.snapshot, version)
+	inherit := func(descendants []successor, readTo Reach) {
+		for _, s := range descendants {
+			all = append(all, s.owing(readTo))
 		}
-		for end, readTo := range later {
-			for _, s := range in.broughtSince(end) {
-				all = append(all, s.owing(readTo))
-			}
-		}
-		in.lineage[version] = condensed(all, maxHeirs)
 	}
-	return in.lineage[version]
+	later := map[placement.Version]Reach{}
+	for _, s := range all {
+		if in.hasRecurred(s.Ref) {
+			inherit(in.broughtInPlaceOf(s.Ref, version+1), s.ReadTo)
+			continue
+		}
+		for _, end := range in.ends(s.Ref, version+1) {
+			later[end] = max(later[end], s.ReadTo)
+		}
+	}
+	for end, readTo := range later {
+		inherit(in.lineage.of(end), readTo)
+	}
+	return condensed(all, maxHeirs)
+}
+
+// broughtInPlaceOf returns what the versions from since on have put in a segment's place, and its descendants.
+func (in *inheritance) broughtInPlaceOf(ref Ref, since placement.Version) []successor {
+	r := in.replacementsOf(ref)
+	return sumUp(r.since(since), &r.brought, nil, func(e *Entry, later []successor) []successor {
+		all := slices.Clone(later)
+		for _, end := range e.Ends {
+			all = append(all, in.lineage.of(end)...)
+		}
+		return condensed(all, maxHeirs)
+	})
 }

@@ -58,7 +58,7 @@ func keepRange(e *revised) keptRange {
 // weighLater takes what may have replaced the namesakes of copies that only a range records.
 func (s *Scales) weighLater(e *Entry) Verdict {
 	v := Verdict{Reach: Whole}
-	ranges := s.page(e.Table, "").byID[0]
+	ranges := s.rangesOf(e.Table)
 	for i := range ranges {
 		if in := &ranges[i]; in.Version == e.Version && in.overlaps(e.Ref) {
 			if _, known := s.later[in]; !known {
@@ -86,7 +86,7 @@ func (e *Entry) laterSuccessors() (all []successor) {
 	return all
 }
 
-// laterEnds is [Scales.namesakeEnds] for a range, as far as those entries are still on record.
+// laterEnds returns the versions that have replaced what may be a range's namesakes, as far as those entries are still on record.
 func (s *Scales) laterEnds(e *Entry) (ends []placement.Version) {
 	for _, c := range s.ended(e.Table) {
 		if c[0].Version > e.Version && slices.ContainsFunc(c, func(later Entry) bool { return e.mayHaveBeen(&later) }) {

@@ -1,9 +1,8 @@
 package ledger
 
 import (
+	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tidemark/tidemark/placement"
 )
@@ -16,49 +15,43 @@ func Fixed(f placement.Fact) Edit { return func(*placement.Snapshot) placement.F
 
 // Revise has judge say what has become of each entry's copies, by the methods of [Entry] and its ReadTo.
 // An entry with no copy left hands its successors to the earlier ones that lead to it, and goes. So a dead server's
-// entries keep no others on record.
+// entries keep no others on record. Where that would cost the square of their number, the oldest go first;
+// see [markCrowds] and [revision.handOnWithin].
 //
 // It reads the whole ledger, so it runs beside the sequencer. The edits may be committed on later
 // heads and in several versions, but in order, and not after those of a later revision.
 func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
-	r := revision{snapshot: snapshot, named: map[[2]string][]*revised{}, lists: map[placement.Version]*list{}, naming: map[Ref][]*list{}}
-	r.keptIn, r.listsIn = map[string][]*revised{}, map[string][]*list{}
+	r := revision{snapshot: snapshot, named: map[[2]string][]*revised{}, oldest: math.MaxUint64}
+	r.keptIn, r.subjects = map[string][]*revised{}, map[Ref]*revised{}
 	var all []*revised
 	for was := range All(snapshot) {
-		e := was
-		judge(&e)
-		changed := len(e.Servers) != len(was.Servers) || e.ReadTo != was.ReadTo || !slices.Equal(e.Passed, was.Passed) || !slices.Equal(e.Orphans, was.Orphans)
-		all = append(all, &revised{e, changed})
+		e := &revised{Entry: was}
+		judge(&e.Entry)
+		e.changed = len(e.Servers) != len(was.Servers) || e.ReadTo != was.ReadTo || !slices.Equal(e.Passed, was.Passed) || !slices.Equal(e.Orphans, was.Orphans)
+		all = append(all, e)
 	}
+	markCrowds(all)
 	in := newInheritance(snapshot)
 	in.trim(all)
-	var spent []Entry
-	for _, e := range all {
-		in.bequeath(&e.Entry)
-		if len(e.Servers) == 0 {
-			spent = append(spent, e.Entry)
-			continue
-		}
-		name := [2]string{e.Table, e.Name}
-		r.kept, r.named[name] = append(r.kept, e), append(r.named[name], e)
-		r.keptIn[e.Table] = append(r.keptIn[e.Table], e)
-		if e.IsRange() {
-			r.ranges = append(r.ranges, keepRange(e))
+	var empty []*revised
+	for namesakes := range byName(all) {
+		first := firstWithCopies(namesakes)
+		for _, e := range namesakes {
+			in.bequeath(&e.Entry)
+			if len(e.Servers) > 0 || e.crowded && e.Version >= first && (e.Ends != nil || e.Waived) {
+				r.keep(e)
+			} else {
+				empty = append(empty, e)
+			}
 		}
 	}
+	for _, e := range empty {
+		r.handToEntries(&e.Entry)
+	}
+	spent := r.handOnWithin(leastSteps+stepsAnEntry*len(all), empty)
 	in.follow(spent)
-	r.readLists()
-	// The latest goes first, so that each list is complete before it is handed on.
-	cohorts := cohortsOf(spent)
 	for _, e := range spent {
-		r.handToEntries(e)
-	}
-	r.markLists()
-	for _, c := range cohorts {
-		r.handToLists(c)
-		for _, e := range c {
-			r.handToRanges(e)
-		}
+		r.handToRanges(e)
 	}
 	return append(in.edits(), r.edits(spent)...)
 }
@@ -66,17 +59,36 @@ func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 type revision struct {
 	snapshot *placement.Snapshot
 	kept     []*revised
-	named    map[[2]string][]*revised // The same, by table and name.
+	named    map[[2]string][]*revised // The same, by table and name. A crowded name has none.
 	keptIn   map[string][]*revised    // The same, by table.
+	subjects map[Ref]*revised         // The latest of each segment.
+	oldest   placement.Version        // The first of their versions.
 	ranges   []keptRange
 	lists    map[placement.Version]*list
 	listsIn  map[string][]*list // Those that have any segment of a table.
 	naming   map[Ref][]*list    // The lists that have a segment, or under its table alone a range.
+	steps    int                // Taken to amend them.
 }
 
 type revised struct {
 	Entry
 	changed bool
+	crowded bool // Its name is.
+}
+
+func (r *revision) keep(e *revised) {
+	r.kept, r.keptIn[e.Table] = append(r.kept, e), append(r.keptIn[e.Table], e)
+	r.oldest = min(r.oldest, e.Version)
+	if other := r.subjects[e.Ref]; other == nil || other.Version < e.Version {
+		r.subjects[e.Ref] = e
+	}
+	if !e.crowded { // Otherwise no entry that goes has anything to hand to it.
+		name := [2]string{e.Table, e.Name}
+		r.named[name] = append(r.named[name], e)
+	}
+	if e.IsRange() {
+		r.ranges = append(r.ranges, keepRange(e))
+	}
 }
 
 func (e *revised) take(ends *[]placement.Version, end placement.Version) {
@@ -104,11 +116,14 @@ type handing struct {
 }
 
 func (r *revision) readLists() {
-	for key, value := range r.snapshot.Facts(successorsPrefix) {
-		version, err := strconv.ParseUint(strings.TrimPrefix(key, successorsPrefix), 10, 64)
-		must(err)
-		l := &list{version: version, successors: decodeSuccessors(value), taken: map[handing]bool{}}
+	r.lists, r.listsIn, r.naming = map[placement.Version]*list{}, map[string][]*list{}, map[Ref][]*list{}
+	for version, value := range lists(r.snapshot) {
+		l := &list{version: version}
 		r.lists[version] = l
+		if version < r.oldest { // No entry that stays can lead to it, so it need take nothing in.
+			continue
+		}
+		l.successors = decodeSuccessors(value)
 		for i, s := range l.successors {
 			if i == 0 || l.successors[i-1].Table != s.Table {
 				r.listsIn[s.Table] = append(r.listsIn[s.Table], l)
@@ -122,7 +137,7 @@ func (r *revision) readLists() {
 }
 
 // handToEntries tells the earlier entries of the same segment, or of its name, how it ended.
-func (r *revision) handToEntries(spent Entry) {
+func (r *revision) handToEntries(spent *Entry) {
 	earlier := r.named[[2]string{spent.Table, spent.Name}]
 	if spent.IsRange() {
 		earlier = r.keptIn[spent.Table]
@@ -174,6 +189,7 @@ func (r *revision) handToLists(spent cohort) {
 		return
 	}
 	for _, l := range r.naming[Ref{Table: table}] {
+		r.steps++
 		for _, e := range spent.from(l.spanIn(table)) {
 			if !r.handToList(e, l) { // Nor will it take anything from the rest.
 				break
@@ -189,6 +205,7 @@ func (l *list) spanIn(table string) Ref {
 
 // handToList reports whether the list has taken in anything new.
 func (r *revision) handToList(spent Entry, l *list) (took bool) {
+	r.steps++
 	if l.version >= spent.Version {
 		return false
 	}
@@ -211,23 +228,43 @@ func (r *revision) handToList(spent Entry, l *list) (took bool) {
 		if l.taken[h] {
 			continue
 		}
+		if l.taken == nil {
+			l.taken = map[handing]bool{}
+		}
 		l.taken[h], took = true, true
+		if readTo == 0 && r.stillLeads(l, end) {
+			continue
+		}
 		for _, s := range r.lists[end].successors {
-			if !s.Growing || h.growing {
+			// The links of a long chain would add up to a range, which is dearer to weigh and takes in other segments.
+			if (!s.Growing || h.growing) && !r.leadsNowhere(s) {
 				l.successors = append(l.successors, s.owing(readTo))
 			}
 		}
+		r.steps += len(l.successors)
 		l.successors = condensed(l.successors, maxNamed)
 	}
 	return took
 }
 
+// stillLeads reports whether a list leads to a later one through the entry of a sealed successor, which stays. It takes that list in
+// when that entry goes. To do so sooner would fill each list of a chain with all the later ones, whenever copies go out of order.
+func (r *revision) stillLeads(l *list, end placement.Version) bool {
+	return slices.ContainsFunc(l.successors, func(s successor) bool {
+		e := r.subjects[s.Ref]
+		// Only an entry that the later version recorded is sure to last: [Record] deletes one that had no Ends.
+		return e != nil && !s.Growing && e.Version == end && e.reporter == "" && slices.Contains(e.Ends, end)
+	})
+}
+
 // leadsNowhere reports whether a successor is neither listed nor the subject of an entry that stays.
 func (r *revision) leadsNowhere(s successor) bool {
-	_, listed := s.In(r.snapshot)
 	about := func(e *revised) bool { return e.overlaps(s.Ref) }
-	return !s.IsRange() && !listed &&
-		!slices.ContainsFunc(r.named[[2]string{s.Table, s.Name}], about) && !slices.ContainsFunc(r.named[[2]string{s.Table, ""}], about)
+	if s.IsRange() || r.subjects[s.Ref] != nil || slices.ContainsFunc(r.named[[2]string{s.Table, ""}], about) {
+		return false
+	}
+	_, listed := s.In(r.snapshot)
+	return !listed
 }
 
 // edits removes nothing before all that it has handed on is written.

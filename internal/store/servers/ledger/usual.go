@@ -37,6 +37,9 @@ func appendNumbers[T ~uint32 | ~uint64](b []byte, list []T) []byte {
 	return append(b, ']')
 }
 
+// hasServers reports whether an encoded entry has any. They come first, in every form.
+func hasServers(text string) bool { return strings.HasPrefix(text, `{"on":`) }
+
 func decodeEntry(text string) Entry {
 	r := reader{rest: text}
 	r.expect(`{"on":`)
