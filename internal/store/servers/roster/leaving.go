@@ -19,6 +19,8 @@ const (
 	reviseEvery = time.Second
 	// reviseRest is how many times as long as a revision took the next one waits, since each reads the whole ledger.
 	reviseRest = 4
+	// restsAGrace is how many of the longest rests make a grace period, while entries are ending.
+	restsAGrace = 30
 )
 
 func (r *Roster) ledgerLoop(ctx context.Context, l *lead) {
@@ -31,11 +33,21 @@ func (r *Roster) ledgerLoop(ctx context.Context, l *lead) {
 		}
 		began := time.Now()
 		edits := r.revise(l)
-		rest = max(gatherNews, reviseRest*time.Since(began))
+		rest = restAfter(time.Since(began), len(edits), r.cfg.Grace)
 		if err := l.commitEdits(ctx, edits); err != nil {
 			r.retry(ctx, "revising the ledger of copies", err)
 		}
 	}
+}
+
+// restAfter returns how long the next revision waits. Entries pile up meanwhile, and make that one longer.
+// So a rest that grew with them would feed on itself, and it is short while there are any to end.
+func restAfter(took time.Duration, edits int, grace time.Duration) time.Duration {
+	rest := reviseRest * took
+	if edits > 0 {
+		rest = min(rest, grace/restsAGrace)
+	}
+	return max(gatherNews, rest)
 }
 
 // commitEdits takes as many versions as the edits need.
