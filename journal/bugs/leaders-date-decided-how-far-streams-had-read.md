@@ -10,6 +10,6 @@ With their dates a day ahead for a few seconds, a stream could not be committed 
 **Fix.** Each heartbeat has its server's date, against the member's own monotonic stamp, so delay can only make it seem later. The roster and the ledger take the median of those for the present. The leader's date only breaks a tie.
 To cut each report to its own server's date, or to take the latest date of all, would let one server's wrong clock take the others' replicas offline, or write a far date into the ledger.
 
-**Tests.** `TestALaggardStandsInForNoCopyWhileTheLeadersDateIsBehind`, `TestALeadersDateThatIsAheadHoldsUpNoCommit`, `TestOneServersWrongDateIsNotTakenForThePresent`.
+**Tests.** `TestALaggardStandsInForNoCopyWhileTheLeadersDateIsBehind`, `TestALeadersDateThatIsAheadHoldsUpNoCommit`, `TestAnUnlistedCopyIsKeptForALaggardWhileTheLeadersDateIsBehind`, `TestOneServersWrongDateIsNotTakenForThePresent`.
 
 **Cost.** Eight bytes more in each heartbeat, and a sort of the servers' dates four times a second. The leader's date still counts while no server has given one, as when all are of 0.7. A far date that is already on record stays.

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -22,7 +20,7 @@ func retirementOf(s *placement.Snapshot, server placement.ServerID) retirement {
 }
 
 // retire returns the record of a server that d retires, unless it can have no copy.
-func retire(head *placement.Snapshot, d *placement.Delta, server placement.ServerID) []placement.Fact {
+func retire(head *placement.Snapshot, d *placement.Delta, server placement.ServerID, now Reach) []placement.Fact {
 	record, known := head.Server(server)
 	if !known || record.External {
 		return nil
@@ -44,7 +42,7 @@ func retire(head *placement.Snapshot, d *placement.Delta, server placement.Serve
 	if last == 0 {
 		return nil
 	}
-	return []placement.Fact{{Key: retiredPrefix + record.Name, Value: encode(retirement{last, time.Now().UnixMilli()})}}
+	return []placement.Fact{{Key: retiredPrefix + record.Name, Value: encode(retirement{last, now})}}
 }
 
 // MayPredate reports whether any of some copies that a server keeps unlisted may be from before its name was retired,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // redater shifts the dates that a server gives on its links.
@@ -99,4 +100,41 @@ func TestOneServersWrongDateIsNotTakenForThePresent(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnUnlistedCopyIsKeptForALaggardWhileTheLeadersDateIsBehind(t *testing.T) {
+	const ahead = 5 * time.Minute
+	start := func(g *rig) {
+		for _, s := range g.servers {
+			s.redate(ahead)
+		}
+		g.servers[1].trail(time.Minute - ahead)
+		time.Sleep(time.Second)
+	}
+	t.Run("a sealed one", func(t *testing.T) {
+		run(t, 2, func(_ *testing.T, g *rig) {
+			start(g)
+			g.put("a", 0)
+			next := g.begin(growing, 1).wait()
+			g.writeTables(placement.TableDelta{Name: table, Remove: []string{"a"}, Put: []placement.Segment{next.segment}})
+			next.Release()
+			time.Sleep(3 * grace)
+			g.servers[0].wantHolds("a")
+			time.Sleep(time.Minute)
+			g.servers[0].wantHolds("")
+		})
+	})
+	t.Run("a silent growing one", func(t *testing.T) {
+		run(t, 2, func(t *testing.T, g *rig) {
+			start(g)
+			g.put(growing, 0, 1)
+			g.servers[0].kill()
+			seg := g.segment(growing)
+			seg.Online, seg.Offline = []placement.ServerID{1}, nil
+			g.writeTables(placement.TableDelta{Name: table, Put: []placement.Segment{seg}})
+			if time.Sleep(3 * grace); !g.drainWaits() {
+				t.Error("the laggard is taken to have passed it")
+			}
+		})
+	})
 }

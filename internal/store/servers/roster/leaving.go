@@ -212,14 +212,14 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 			v.judgeCommitted(e, s, weakest.Reach)
 		}
 	case e.MayBeAhead(id):
-		since := cmp.Or(v.lead.silentSince[key], time.Now().UnixMilli())
+		since := cmp.Or(v.lead.silentSince[key], v.Date().UnixMilli())
 		v.lead.silentSince[key] = since
 		if weakest.Reach >= since {
 			e.SetPassed(id, true)
 			e.ReadTo = max(e.ReadTo, since)
 		}
 	case e.ReadTo == 0: // It was passed at a commit, and owes no rows from after that.
-		e.ReadTo = cmp.Or(v.lead.committedAt[key], time.Now().UnixMilli())
+		e.ReadTo = cmp.Or(v.lead.committedAt[key], v.Date().UnixMilli())
 	}
 }
 
@@ -228,7 +228,7 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach) {
 	key := replica{s.record.ID, e.ID}
 	if bar := v.lead.committedAt[key]; bar == 0 {
-		v.lead.committedAt[key] = time.Now().UnixMilli()
+		v.lead.committedAt[key] = v.Date().UnixMilli()
 		if s.knowsProgress(e.ID, progressLife) {
 			v.lead.committedAt[key] = s.progress[e.ID]
 		}

@@ -190,7 +190,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 	}
 	delta = stage.Mirror(g.snapshot, delta)
 	delta = premise.NoteData(g.snapshot, delta, premise.Job(j.meta.Token))
-	delta = ledger.Record(g.snapshot, delta, j.force)
+	delta = ledger.RecordAt(g.snapshot, delta, j.force, t.servers.Date())
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
 		// The fault is in this member's copy, and another member may have none.
