@@ -233,7 +233,7 @@ func (both twins) same(got, want []byte, ours, theirs uint32) bool {
 		items := func(array []byte) [][]byte {
 			return bytes.FieldsFunc(array, func(r rune) bool { return strings.ContainsRune(`{}",`, r) })
 		}
-		return slices.EqualFunc(items(got), items(want), func(a, b []byte) bool { return both.same(a, b, item, item) })
+		return slices.EqualFunc(items(got), items(want), func(a, b []byte) bool { return both.same(a, b, item, cmp.Or(itemTypes[theirs], item)) })
 	}
 	a, aFinite := new(big.Rat).SetString(string(got))
 	b, bFinite := new(big.Rat).SetString(string(want))
@@ -247,6 +247,9 @@ func (both twins) same(got, want []byte, ours, theirs uint32) bool {
 		return false
 	case finite && ours == pgtype.Float4OID:
 		return near(1e-6, 0)
+	case finite && ours == pgtype.Float8OID && theirs == pgtype.NumericOID: // A large power magnifies a double's error, and PostgreSQL rounds a deviation.
+		_, places, _ := bytes.Cut(want, []byte("."))
+		return near(1e-12, 1e-16) || len(want) > 100 && near(1e-10, 0) || len(want) > 10 && a.FloatString(len(places)) == string(want)
 	case finite && ours == pgtype.Float8OID:
 		return near(1e-9, 1e-15)
 	case finite && (both.rounded || roundedNumeric.Match(got)):

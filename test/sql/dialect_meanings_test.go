@@ -37,7 +37,9 @@ func TestNoNameOrCallIsLeftToDuckDB(t *testing.T) {
 	}
 	conn := connect(t, s.postgres())
 	expect(t, conn, "[[id integer device]]", "SELECT attname, atttypid::regtype, to_regclass('device') FROM pg_attribute WHERE attrelid = 'device'::regclass AND attnum > 0")
-	expect(t, conn, "[[bigint] [integer] [text]]", "SELECT n::regtype FROM (VALUES (25), (20), (23)) v(n) ORDER BY 1")
+	for _, query := range []string{"SELECT n::regtype FROM %s ORDER BY 1", "SELECT DISTINCT n::regtype FROM %s ORDER BY 1", "SELECT t FROM (SELECT n::regtype AS t FROM %s) s ORDER BY t"} {
+		expect(t, conn, "[[bigint] [text] [date]]", fmt.Sprintf(query, "(VALUES (25), (20), (1082)) v(n)"))
+	}
 	expect(t, conn, "[[1]]", "SELECT count(*) FROM device d ANTI JOIN orders o ON o.device_id = d.id")
 	expect(t, conn, "[[3]]", "SELECT count(*) FROM device SEMI JOIN orders o ON o.device_id = device.id")
 
@@ -47,6 +49,9 @@ func TestNoNameOrCallIsLeftToDuckDB(t *testing.T) {
 		began := now()
 		time.Sleep(time.Millisecond)
 		within := now()
+		if later := testkit.Must(query(first.ours, "SELECT statement_timestamp() > now()")).rows[0][0]; string(later) != "t" {
+			t.Error("statement_timestamp() stands still too")
+		}
 		testkit.Must(query(first.ours, "COMMIT"))
 		if after := now(); within != began || after == began {
 			t.Errorf("now() is %s, then %s, and after the transaction %s", began, within, after)

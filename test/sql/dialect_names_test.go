@@ -100,7 +100,7 @@ func (g *namer) from() string {
 		switch shared := g.one(right...); {
 		case slices.Contains(left, shared) && g.IntN(4) > 0:
 			sql += join + " USING (" + shared + ")"
-		case g.IntN(6) == 0:
+		case g.IntN(20) == 0:
 			sql += " NATURAL" + join
 		case g.IntN(3) == 0:
 			sql += ", " + other

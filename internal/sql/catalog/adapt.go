@@ -55,7 +55,7 @@ func (a *adapter) namerOf(cast syntax.Node) syntax.Node {
 	if !isCastToText(cast) {
 		return nil
 	}
-	return a.functions[map[string]string{"regtype": "format_type", "regclass": "name of a regclass"}[castTo(cast.Child("child"))]]
+	return a.functions[map[string]string{"regtype": "format_type", "regclass": "name of a regclass", "regnamespace": "name of a regnamespace"}[castTo(cast.Child("child"))]]
 }
 
 // nameItems names a selected call for its function, as PostgreSQL does.
@@ -107,6 +107,8 @@ func (a *adapter) value(n syntax.Node) syntax.Node {
 		return a.expand(a.functions[name], n.Arguments())
 	case slices.Contains(syntax.SessionKeywords, name):
 		return text(cmp.Or(a.User, Name))
+	case name == "statement_timestamp" && n.Len("arguments") == 0 && !a.Sent.IsZero():
+		return syntax.Cast(syntax.String(syntax.ClockText(a.Sent)), "TIMESTAMPTZ")
 	case name == "current_setting" && n.Len("arguments") == 1:
 		argument := bareText(n.Arguments()[0])
 		setting, _ := argument.Literal("STRING")

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"hash/crc32"
 	"iter"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -33,6 +34,8 @@ type Session struct {
 	User     string
 	Settings map[string]string
 	Tables   iter.Seq2[string, []duck.Column]
+	// Sent is when its statement came, if it has a connection.
+	Sent time.Time
 }
 
 // New parses the definitions.

@@ -119,5 +119,6 @@ SELECT
   (SELECT "its oid" FROM (SELECT oid AS "its oid", typname AS "its name", typspelling AS "its spelling" FROM pg_type)
     WHERE replace(replace(lower($1), '"', ''), 'pg_catalog.', '') IN ("its name", "its spelling", "its oid"::TEXT)) AS to_regtype,
   (SELECT quote_ident("its name") FROM (SELECT oid AS "its oid", relname AS "its name" FROM pg_class) WHERE "its oid" = $1) AS "name of a regclass",
+  (SELECT "its name" FROM (SELECT oid AS "its oid", nspname AS "its name" FROM pg_namespace) WHERE "its oid" = $1) AS "name of a regnamespace",
   (SELECT "its oid" FROM (SELECT oid AS "its oid", relname AS "its name" FROM pg_class)
     WHERE replace($1, '"', '') IN ("its name", 'public.' || "its name", "its oid"::TEXT)) AS to_regclass

@@ -272,9 +272,6 @@ func (c *call) collect() value {
 		order := syntax.Node{"type": "ASCENDING", "null_order": "ORDER_DEFAULT", "expression": c.args[0].node}
 		c.node = c.node.With(syntax.Node{"order_bys": syntax.Node{"type": "ORDER_MODIFIER", "orders": syntax.List(order)}})
 	}
-	if c.name == "array_agg" && c.isObject(c.args[0]) {
-		return c.plain().as(c.args[0].kind().list())
-	}
 	if c.name == "array_agg" {
 		return c.keepsRounding()
 	}

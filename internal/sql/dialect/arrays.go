@@ -156,9 +156,7 @@ func quantified(n syntax.Node) syntax.Node {
 func (r *rewriter) anyOf(n syntax.Node, left, list value) value {
 	list = r.adopt(list, settled(left.kind()).list())
 	item := typed(syntax.Column("item"), list.kind().item())
-	if left, _ = r.comparable(left, item); item.is(float4) && left.is(integer|numeric) {
-		left = r.to(doubleKind, left)
-	}
+	left = r.soughtAmong(left, item.kind())
 	if len(list.items) > 0 {
 		left = r.matchable(left, list.items...)
 	} else {

@@ -42,7 +42,7 @@ func (r *rewriter) cast(n syntax.Node, v value) value {
 		return r.castToTime(n, v)
 	case n.Is("try_cast") && to.name != roundedName, v.kind() == foreignKind: // PostgreSQL has neither.
 		return r.plainCast(n, v)
-	case to.name == "regclass", to.name == "regtype":
+	case to.name == "regclass", to.name == "regtype", to.name == "regnamespace":
 		return r.asObject(r.plainCast(n, v), to.name)
 	case (to.name == "decimal" || to.name == "numeric") && to.size > mostDigits: // A value that needs more fails as it is converted.
 		sizes := written.Children("children")

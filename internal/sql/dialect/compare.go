@@ -42,6 +42,14 @@ func (r *rewriter) comparable(a, b value) (value, value) {
 	return a, b
 }
 
+// soughtAmong is comparable for a value that meets items of some kind, which cannot be converted themselves.
+func (r *rewriter) soughtAmong(v value, items kind) value {
+	if v, _ = r.comparable(v, typed(syntax.Column("item"), items)); items.is(float4) && v.is(integer|numeric) {
+		return r.to(doubleKind, v)
+	}
+	return v
+}
+
 func (r *rewriter) compare(operator string, a, b value) value {
 	if areRows(a, b) {
 		return r.compareRows(operator, a.items, b.items)

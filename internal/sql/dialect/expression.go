@@ -149,6 +149,9 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 	if list := quantified(n); list != nil {
 		return r.anyOf(n, r.expression(n.Child("child"), s), r.expression(list, s))
 	}
+	if isArrayOfQuery(n) && n.Subquery().Child("from_table").Subquery().Type() == "SET_OPERATION_NODE" {
+		n = withQuery(n, n.Subquery().With(syntax.Node{"select_list": n.Subquery()["select_list"]}.Map(withFirstColumn)))
+	}
 	query, rel := r.query(n.Subquery(), s)
 	v := typed(withQuery(n, withoutHidden(query)), booleanKind)
 	first, single := func() kind { return unknownKind }, len(rel.columns) == 1 && !rel.open
@@ -164,12 +167,17 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 			})
 		}
 	case "ANY":
-		left, _ := r.comparable(r.expression(n.Child("child"), s), value{node: syntax.Column("item"), kind: first})
+		left := r.soughtAmong(r.expression(n.Child("child"), s), first())
 		if left.isRow() && n.Text("comparison_type") != "COMPARE_EQUAL" {
 			return r.refuse("a row that is compared with a subquery", "use IN, or compare each column")
 		}
-		if first().is(float4) && left.is(integer|numeric) {
-			left = r.to(doubleKind, left)
+		if left.isRow() && len(left.items) == len(rel.columns) {
+			items := slices.Clone(left.items)
+			for i, item := range items {
+				items[i] = r.soughtAmong(item, settled(rel.columns[i].kind()))
+			}
+			left = r.call("row", items...)
+			left.items = items
 		}
 		if single {
 			if found, ok := r.search(n, query, left, rel.columns[0]); ok {
@@ -186,6 +194,14 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 	}
 	v.size = syntax.Size(v.node)
 	return v
+}
+
+// withFirstColumn puts #1 in place of COLUMNS(*), whose type is not known.
+func withFirstColumn(n syntax.Node) syntax.Node {
+	if n.Is("columns") && n.SaysOnly("class", "type", "columns") {
+		return syntax.Node{"class": "POSITIONAL_REFERENCE", "type": "POSITIONAL_REFERENCE", "index": 1}
+	}
+	return n.Map(withFirstColumn)
 }
 
 func withQuery(n, query syntax.Node) syntax.Node {

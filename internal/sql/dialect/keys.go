@@ -3,6 +3,7 @@ package dialect
 // This file sorts and groups by a numeric's full form. Its value is cut to a DECIMAL or a double, where some that differ in PostgreSQL are equal.
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,9 +26,6 @@ func (r *rewriter) keyOf(v value) (_ value, isText bool) {
 
 // sortKeyOf is keyOf for a SELECT's own order. A value with no full form sorts by its own digits there, and is refused if its neighbour is too near to call.
 func (r *rewriter) sortKeyOf(v value) (_ value, differs bool) {
-	if v.node != nil && r.isObject(v) { // The item may have become its name.
-		return v, true
-	}
 	if r.groupsByAll || !r.isApproximate(v) || !v.is(numeric) || !r.isRepeatable(v) || r.decidingForm(v) != nil {
 		return r.keyOf(v)
 	}
@@ -84,11 +82,23 @@ func (r *rewriter) distinctByKeys(modifier syntax.Node, items []value) syntax.No
 func (r *rewriter) groupedByKeys(query syntax.Node, groups []value) syntax.Node {
 	keys := make([]syntax.Node, len(groups))
 	for at, group := range groups {
+		// DuckDB would make NULL of each equal constant too, and PostgreSQL 15 does not sort by such a key.
+		if group.node != nil && r.isConstant(group.node) && !isInEverySet(query, at) {
+			r.refuse("a constant as a key of ROLLUP, CUBE or GROUPING SETS", "write each set as a query, with UNION ALL")
+		}
 		if key, isText := r.keyOf(group); isText {
 			keys[at] = key.node
 		}
 	}
 	return query.WithGroupsBeside(keys)
+}
+
+func isInEverySet(query syntax.Node, group int) bool {
+	sets, _ := query["group_sets"].([]any)
+	return !slices.ContainsFunc(sets, func(set any) bool {
+		members, _ := set.([]any)
+		return !slices.ContainsFunc(members, func(member any) bool { return fmt.Sprint(member) == strconv.Itoa(group) })
+	})
 }
 
 // keys returns the columns of a query's result in place of those keys that give their positions or names. A name in inputs is not one.
@@ -137,6 +147,7 @@ func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.N
 				keyOf = r.sortKeyOf
 			}
 			modifiers[i] = withKeys(modifiers[i], "orders", rel.keys(keys, relation{}), keyOf)
+			modifiers[i] = withKeys(modifiers[i], "orders", rel.keys(keys, relation{}), r.objectNumber)
 		case modifier.Type() != "DISTINCT_MODIFIER":
 		case len(keys) == 0:
 			modifiers[i] = r.distinctByKeys(modifiers[i], rel.values())

@@ -18,7 +18,7 @@ type kind struct {
 	drifts bool
 	// recut marks a rounded DECIMAL that is not just PostgreSQL's value cut to its places, since an operand was cut or padded.
 	recut bool
-	// object is regclass or regtype for a BIGINT, or an array of them, whose text is the name of what has that number.
+	// object is regclass or the like for a BIGINT, or an array of them, whose text is the name of what has that number.
 	object string
 }
 

@@ -107,6 +107,16 @@ func (s *scope) loosely(path []string) (_ meaning, ok bool) {
 
 var schemas = []string{"public", "main", "pg_catalog", "information_schema"}
 
+// mayMeanNearer reports whether a name that was found in some scope is also in a nearer one, which PostgreSQL may or may not see.
+func (s *scope) mayMeanNearer(path []string, at *scope) bool {
+	for ; s != at; s = s.outer {
+		if s.mayBeSeen && (len(path) == 1 && s.all.index(path[0], exactly) >= 0 || s.source(path[0], exactly) != nil) {
+			return true
+		}
+	}
+	return false
+}
+
 // meaningOf returns false for a name that is neither a column nor a source.
 func (s *scope) meaningOf(n syntax.Node) (_ meaning, ok bool) {
 	path := spelling(n, "column_names")
@@ -137,6 +147,9 @@ func (r *rewriter) column(n syntax.Node, in *scope) value {
 	name := duck.Fold(path[0])
 	if item := in.aliases[name]; item != nil && m.at == in && m.source == nil && in.ungrouped != nil && in.ungrouped(name) {
 		return r.withAliased(r.field(n, item, path[1:]), in)
+	}
+	if found && in.mayMeanNearer(path, m.at) {
+		return r.refuse("an outer query's "+path[0]+" inside a join that has an alias", "put its table's name before it, and give each table its own")
 	}
 	if found {
 		return r.reference(n, m, in)
@@ -170,7 +183,7 @@ func (r *rewriter) reference(n syntax.Node, m meaning, in *scope) value {
 	delete(n, placeField)
 	r.checkReachable(c, m.at)
 	switch {
-	case m.source == nil && (m.isAmbiguous || len(m.at.sources) == 0 || !in.couldMistake(c, m.at)):
+	case m.source == nil && (m.isAmbiguous || len(m.at.sources) == 0 || !c.isConverted && !in.couldMistake(c, m.at)):
 	case c.sides == nil:
 		n = n.With(r.qualified(c.source, m.rest, m.at, in)) // It keeps any mark that the scan has put on it.
 	case len(fields) == 0:

@@ -30,6 +30,8 @@ func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 		var query syntax.Node
 		around := *s
 		around.isUnseen = !isLateral
+		around.mayBeSeen = !isLateral && n.Subquery().Child("from_table").Type() == "JOIN" && slices.ContainsFunc(n.Subquery().Children("select_list"), expands) &&
+			n.Subquery().SaysOnly("type", "select_list", "from_table", "aggregate_handling")
 		query, rel = r.query(n.Subquery(), &around)
 		n = n.With(syntax.Node{"subquery": n.Child("subquery").With(syntax.Node{"node": query})})
 	case "EXPRESSION_LIST":
@@ -173,9 +175,10 @@ func (r *rewriter) merge(n syntax.Node, left, right relation, s *scope) relation
 		default:
 			both = both[:1]
 		}
-		joined.columns = append(joined.columns, column{name: left.columns[l].name, kind: func() kind { return common }, sides: both})
+		converts := common.is(number|moment) && !common.is(integer) && classOf(sides...) != common.class()
+		joined.columns = append(joined.columns, column{name: left.columns[l].name, kind: func() kind { return common }, sides: both, isConverted: converts})
 		taken[&left.columns[l]], taken[&right.columns[rt]] = true, true
-		joined.reordered = joined.reordered || l != at
+		joined.reordered = joined.reordered || l != at || converts
 	}
 	for _, side := range []relation{left, right} {
 		for i, c := range side.columns {

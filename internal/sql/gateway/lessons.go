@@ -146,7 +146,7 @@ var errOfSession = errors.New("the statement reads its session")
 
 // readsSession reports whether a query would be another for a stranger, as one with current_user is. Every client shares a shape, so it can have none.
 func (a *attempt) readsSession(query syntax.Node) bool {
-	own, err := a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
+	own, err := a.catalog.Adapt(query, a.session())
 	stranger := catalog.Session{User: a.Grant.Client + "?", Tables: func(func(string, []duck.Column) bool) {}}
 	other, otherErr := a.catalog.Adapt(query, stranger)
 	return err != nil || otherErr != nil || own.Key() != other.Key()

@@ -36,9 +36,9 @@ func (t *transaction) named() uint64 {
 }
 
 // now returns the [gateway.Statement.Now] of the next statement. As in PostgreSQL, it stands still at every level.
-func (t *transaction) now() time.Time {
+func (t *transaction) now(sent time.Time) time.Time {
 	if t.began.IsZero() {
-		t.began = time.Now()
+		t.began = sent
 	}
 	return t.began
 }
