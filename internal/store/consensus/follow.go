@@ -41,8 +41,8 @@ func (r report) hasMajority(all []report) bool {
 	return r.Leader != "" || r.hasBegun() && len(begun) >= quorum(len(r.Peers))
 }
 
-// offersSeed reports whether the member holds the seed of an epoch that has yet to begin.
-func (r report) offersSeed() bool { return r.State == waiting && r.Seed != nil && !r.hasBegun() }
+// offersSeed reports whether the member holds the seed of an epoch that has yet to have a leader.
+func (r report) offersSeed() bool { return r.State == waiting && r.Seed != nil && !r.Log.led() }
 
 // lastLog returns the latest log on a waiting member's disk, if it has one.
 func (r report) lastLog() (_ epochLog, found bool) {

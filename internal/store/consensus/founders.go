@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -28,6 +29,17 @@ func (o *Offline) SetFounders(names []string) error {
 		o.Founders = slices.Compact(slices.Sorted(slices.Values(append([]string{o.Name}, names...))))
 	}
 	return nil
+}
+
+// otherFounders says why a member must not found, if its members are not those of the one that holds the seed.
+// etcd hashes them into the cluster's id, so it would found a cluster of its own.
+func otherFounders(self report, compared []report) string {
+	seeded := filter(compared, report.offersSeed)
+	if len(seeded) == 0 || maps.Equal(seeded[0].Peers, self.Peers) {
+		return ""
+	}
+	return fmt.Sprintf("this member's peers are %v, but those of %s, which holds the restored store, are %v: restart whichever has old flags with the current --members and --peers",
+		self.Peers, seeded[0].Name, seeded[0].Peers)
 }
 
 // compareSeeded judges members without logs, one of which holds the seed.

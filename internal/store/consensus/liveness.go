@@ -71,6 +71,14 @@ func (e *engine) unstick() {
 	}
 }
 
+// foundsInVain reports whether the member has never had a leader, and too few run to elect one.
+// Founders may start with fewer than a comparison of logs takes, but only if they all wait.
+func (e *engine) foundsInVain(all []report) bool {
+	last, _ := e.entries.LastIndex() // It never fails.
+	term, err := e.entries.Term(last)
+	return err == nil && !(logEnd{LastTerm: term}).led() && len(inState(all, e.epoch, running)) < quorum(len(all))
+}
+
 // yieldIfStuck stops the engine when only a comparison of logs can bring a leader.
 func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
 	led := time.Now()
@@ -99,7 +107,7 @@ func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
 		self, overdue := m.report(), leaderless && time.Since(began) > electionLimit<<m.fruitless
 		switch {
 		case mustYield(self, leaderless, all):
-		case overdue && (e.hears.Load() != nil || mustYield(self, leaderless, heldAsAbsent(all))):
+		case overdue && (e.hears.Load() != nil || mustYield(self, leaderless, heldAsAbsent(all)) || e.foundsInVain(all)):
 			m.fruitless++
 		case leaderless:
 			m.explain(m.advise("there is no quorum", all))

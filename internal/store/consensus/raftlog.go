@@ -34,6 +34,9 @@ type logEnd struct {
 // list of founders, which each of them can write again.
 func (l logEnd) blank() bool { return l.Term <= 1 }
 
+// led reports whether the log has an entry that a leader made. A candidate writes its term before there is any.
+func (l logEnd) led() bool { return l.LastTerm > 1 }
+
 // compare is raft's "more up to date".
 func (l logEnd) compare(other logEnd) int {
 	return cmp.Or(cmp.Compare(l.LastTerm, other.LastTerm), cmp.Compare(l.LastIndex, other.LastIndex))
