@@ -30,4 +30,4 @@ Four logs already allow for one that has forgotten. So five members wait only if
 
 **Cost.** A power cut that also takes one disk of three needs `recover`. So does the first start of a store that an earlier release stopped, if a disk is blank.
 
-**What it does not cover.** A volume that drops its cached writes while the kernel runs on, as when it is detached by force, keeps a valid mark. If its log is damaged too, that is [an old disk](../internal/store/tolerated.md#beyond-that).
+**Later** the mark came to [name the mounted file system too](bugs/a-detached-volume-vouched-for-a-short-log.md), since a volume can lose its cached writes while the kernel runs on.

@@ -9,22 +9,22 @@ import (
 	"github.com/tidemark/tidemark/internal/durable"
 )
 
-// A loss of power can leave the record of a log's length short, and damage to the log's end then passes for a torn
-// tail. So a mark beside the record says under what condition it is exact: that it has every entry that the member
-// acknowledged, and has not got back since.
+// A loss of power, or of a mounted volume, can leave the record of a log's length short, and damage to the log's end then
+// passes for a torn tail. So a mark beside the record says under what condition it is exact: that it has every entry that
+// the member acknowledged, and has not got back since.
 //
 //	                caught up, or began with an exact record            clean stop
-//	no mark ──────────────────────────────────────────────────▶ "boot ID" ──────────▶ "stopped at LENGTH"
+//	no mark ──────────────────────────────────────────────────▶ "cache ID" ─────────▶ "stopped at LENGTH"
 //
 // The mark has a file of its own, since the last release reads only a record of eight bytes. That release keeps the
 // record and leaves the mark, so a mark of a stop names the length that it is for.
 
 const markFile = "log-length-mark"
 
-// runningMark holds for as long as the system has the record in its cache. It is empty, and so never holds, if the boot has no id.
-func runningMark() string {
-	if id := bootID(); id != "" {
-		return "boot " + id
+// runningMark holds for as long as the system has the record in its cache. It is empty, and so never holds, if that cache has no id.
+func runningMark(dataDir string) string {
+	if id := cacheID(dataDir); id != "" {
+		return "cache " + id
 	}
 	return ""
 }
@@ -54,7 +54,7 @@ func (l *raftLog) isVouchedFor(dataDir string) bool {
 		return false
 	case stoppedMark(length):
 		return l.LastIndex == length // A longer log shows a run since that stop.
-	case runningMark():
+	case runningMark(dataDir):
 		return true
 	}
 	return false

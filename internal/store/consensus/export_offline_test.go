@@ -50,9 +50,9 @@ func MarkLogged(dir, scratch string) (stall func()) {
 }
 
 // AsIfKilled leaves a stopped member's mark as it was while the member ran.
-func AsIfKilled(dir string) { testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark())) }
+func AsIfKilled(dir string) { testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark(dir))) }
 
 // AsIfPowerWasLost is [AsIfKilled] in an earlier boot.
 func AsIfPowerWasLost(dir string) {
-	testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark()+"-earlier"))
+	testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark(dir)+"-earlier"))
 }
