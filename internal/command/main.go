@@ -18,6 +18,7 @@ func Main(root *cobra.Command) {
 	// The first signal ends the command's context; a second one kills.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	outliveLogReader(root)
 	if err := withPlainFlags(root).ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", cli.Failure(err))
 		os.Exit(1)

@@ -88,19 +88,22 @@ func (q *queue) giveUp() {
 }
 
 func (q *queue) write(l line) {
-	for more := true; more; l, more = q.next() {
-		_ = l.to.Handle(l.ctx, l.record) // A Logger ignores this error too.
+	for more := true; more; {
+		err := l.to.Handle(l.ctx, l.record)
 		close(l.written)
+		l, more = q.next(err == nil)
 	}
 }
 
-// next removes the line that has been written, and returns the one after it.
-func (q *queue) next() (l line, more bool) {
+// next removes the line that has been tried, and returns the one after it.
+func (q *queue) next(written bool) (l line, more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	last := q.lines[0]
 	q.lines = q.lines[1:]
-	if q.dropped > 0 {
+	if !written { // The log has no reader, or no room. The count waits for a line that it takes.
+		q.dropped++
+	} else if q.dropped > 0 {
 		record := slog.NewRecord(time.Now(), slog.LevelWarn, "dropped lines while the log was blocked", 0)
 		record.Add("lines", q.dropped)
 		q.lines = append(q.lines, line{ctx: context.Background(), to: last.to, record: record, written: make(chan struct{})})
