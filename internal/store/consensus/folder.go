@@ -184,11 +184,12 @@ func (f *folder) tidy() error {
 	data := os.DirFS(f.path(etcdDir))
 	// Glob fails only for a bad pattern. A folder that it cannot read is reported on starting.
 	halfReceived, _ := fs.Glob(data, "member/snap/tmp*")
+	halfRewritten, _ := fs.Glob(data, "member/snap/db.tmp*")
 	halfSaved, _ := fs.Glob(data, "."+checkpointFile+"*")
 	// Each is a copy of the raft log from before its torn tail was cut off. The last is kept.
 	torn, _ := fs.Glob(data, "member/wal/*.broken")
 	err := os.RemoveAll(f.path(salvageDir))
-	for _, name := range slices.Concat(halfReceived, halfSaved, torn[:max(len(torn)-1, 0)]) {
+	for _, name := range slices.Concat(halfReceived, halfRewritten, halfSaved, torn[:max(len(torn)-1, 0)]) {
 		err = errors.Join(err, os.Remove(filepath.Join(f.path(etcdDir), name)))
 	}
 	return err

@@ -48,7 +48,10 @@ func (m *Member) replace(ctx context.Context, req seatRequest) error {
 		}
 	}
 	for _, r := range surveyWithin(ctx, stoppedAfter, m.report(), map[string]string{req.Name: old.PeerURL}, m.clientOf) {
-		if r.Name == req.Name && r.State == running {
+		switch runs := r.Name == req.Name && r.State == running; {
+		case runs && old == req.Address && r.Leader != "": // It has its seat there, as after an earlier run.
+			return nil
+		case runs:
 			return fmt.Errorf("%s is still running at %s: stop it first", r.Name, old.URL)
 		}
 	}

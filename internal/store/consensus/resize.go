@@ -209,6 +209,8 @@ func (mv *move) allows(r report, epoch uint64) error {
 	case moves && (r.State != waiting || r.Epoch != epoch || !r.Log.blank()):
 		// A voter that never starts would leave the store one fault from stopping.
 		return fmt.Errorf("start %s first, with an empty folder and without init. It is now %s: %s", r.Name, r.State, r.Waiting)
+	case moves && r.Peers[r.Name] != r.At: // It would ask to be let in under that URL, and be refused for good.
+		return fmt.Errorf("%s has the peer URL %s in its own flags: give that in --peer-url, or restart it with %s", r.Name, r.Peers[r.Name], r.At)
 	case !moves && (r.State != running || r.Waiting != ""):
 		return fmt.Errorf("every other member must be ready, and %s is %s: %s", r.Name, r.State, r.Waiting)
 	case !moves && r.Loading:

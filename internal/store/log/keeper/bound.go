@@ -207,20 +207,26 @@ func (t *tender) tendEtcd(ctx context.Context) error {
 // changes comes to share little with the head.
 func (k *Keeper) checkpoint(ctx context.Context, save func(context.Context, logentry.Position, io.WriterTo) error) (head logentry.Position, size int64, err error) {
 	began := time.Now()
+	head, snapshot := k.cfg.History.Head()
+	// A checkpoint outlives the log behind it, so a bad copy must never become one.
+	if err := snapshot.Verify(); err != nil {
+		k.Repair(err)
+		return head, 0, err
+	}
+	var content io.WriterTo
 	file, err := durable.Scratch(k.cfg.Dir)
-	if err != nil {
-		return head, 0, err
+	if err == nil {
+		defer file.Close()
+		content, size, err = stage(file, snapshot)
 	}
-	defer file.Close()
-	written := xxh3.New()
-	head, size, err = k.encodeHead(io.MultiWriter(file, written))
-	if err != nil {
-		return head, 0, err
+	if err != nil { // That costs memory for a while. An untrimmed log would fill etcd.
+		k.cfg.Logger.Warn("cannot write a scratch file, so the checkpoint is saved from memory", "cause", err)
+		content = snapshot
+		if size, err = snapshot.WriteTo(io.Discard); err != nil {
+			return head, 0, err
+		}
 	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return head, 0, err
-	}
-	if err := save(ctx, head, readBack{file, written.Sum64()}); err != nil {
+	if err := save(ctx, head, content); err != nil {
 		return head, 0, err
 	}
 	k.metrics.checkpoints.Inc()
@@ -228,15 +234,13 @@ func (k *Keeper) checkpoint(ctx context.Context, save func(context.Context, loge
 	return head, size, nil
 }
 
-func (k *Keeper) encodeHead(w io.Writer) (head logentry.Position, size int64, err error) {
-	head, snapshot := k.cfg.History.Head()
-	// A checkpoint outlives the log behind it, so a bad copy must never become one.
-	if err := snapshot.Verify(); err != nil {
-		k.Repair(err)
-		return head, 0, err
+// stage encodes a snapshot into an empty file, and returns a reader of that.
+func stage(file io.ReadWriteSeeker, snapshot *placement.Snapshot) (_ readBack, size int64, err error) {
+	written := xxh3.New()
+	if size, err = snapshot.WriteTo(io.MultiWriter(file, written)); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
 	}
-	size, err = snapshot.WriteTo(w)
-	return head, size, err
+	return readBack{file, written.Sum64()}, size, err
 }
 
 // readBack fails at its end unless it has read what was written, so that a
