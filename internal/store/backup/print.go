@@ -63,6 +63,8 @@ func (r *Report) Print(w io.Writer) {
 		list("Segments changed since", n.Changed)
 		list("Tables whose settings have changed since", n.Settings)
 	}
+	list(fmt.Sprintf("Tables that may have been rebuilt or committed since the backup, and so may refuse an add or a commit with no if_version; "+
+		"once no writer has one from before the restore still to send, run `tidemark table set TABLE rebuilds_settled=%d`", r.Epoch), r.Unsettled)
 	list("Tables in which a segment that has a content gets NO uri, since some content or uri set after the backup was not found; "+
 		"if a router or a server did not answer, mend that and run this again", r.Inexact)
 	list("Segments of those tables whose last known uri is withheld, since a writer may have replaced it", names(r.Withheld))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
-	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 )
@@ -69,6 +68,8 @@ type Report struct {
 	Newer *Newer `json:"newer,omitempty"`
 	// Founders must all be up for the new epoch to begin. With none, it takes as many members as a new store does.
 	Founders []string `json:"founders,omitempty"`
+	// Unsettled tables have segments from after the backup, of which it is not known how they came.
+	Unsettled []string `json:"unsettled,omitempty"`
 	Sources
 	// WithheldFile has the lines of Withheld.
 	WithheldFile string `json:"withheld_file,omitempty"`
@@ -178,9 +179,11 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if r.Epoch >= consensus.EpochLimit {
 		return nil, cmp.Or(refusal, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date", r.Epoch))
 	}
-	snapshot, err := retention.WithDateOf(snapshot, b.Snapshot) // A router's placement has none.
-	if err != nil {
-		return nil, err
+	var err error
+	if r.Newer != nil && r.Newer.Taken {
+		if snapshot, err = r.withFacts(snapshot, b.Snapshot); err != nil {
+			return nil, err
+		}
 	}
 	snapshot, err = steps.Restored(snapshot, r.Epoch, o.Now())
 	if err != nil {

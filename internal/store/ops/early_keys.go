@@ -110,6 +110,10 @@ func (t *table) checkUnrefuted(refuted *big.Int) error {
 	if i := slices.Index(usualSchemes(), layout.Scheme); i < 0 || refuted.Bit(i) == 0 || len(layout.Former) > 0 {
 		return nil
 	}
+	if string(refuted.Bytes()) == allRefuted() {
+		return fmt.Errorf("the keys that table %q has had fit no usual scheme, or a restore has lost the record of them, so queries by keys may skip a segment: "+
+			"name the producer's earlier scheme in %s, or set force if every segment follows %v", t.name, partition.SettingFormer, layout.Scheme)
+	}
 	return fmt.Errorf("table %q has had a segment whose key %v puts in another partition, so queries by keys would skip it: "+
 		"name the producer's earlier scheme in %s, or set force if no such segment is left", t.name, layout.Scheme, partition.SettingFormer)
 }

@@ -20,7 +20,7 @@ func (p *Premises) restoreKeptNames(d *Draft) error {
 			return refusal.From(err, refusal.Unavailable)
 		}
 		if p.endedRecords[key] {
-			d.keptAgain = append(d.keptAgain, placement.Fact{Key: key, Value: "true"})
+			d.keptAgain = append(d.keptAgain, placement.Fact{Key: key, Value: nameIsKept})
 		}
 	}
 	return nil
