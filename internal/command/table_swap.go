@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -33,16 +32,18 @@ func newTableSwapCommand() *cobra.Command {
 		Short: "Replace a period of a hybrid table by history that was built apart",
 		Long: "Replace a period of a hybrid table by history that was built apart, in one version.\n" +
 			"The segments that give way may have late rows that the new history lacks, so they\n" +
-			"move to a side table, which stays until you drop it. A row that comes later is read.\n" +
+			"move to a side table, which stays until you drop it. A row that comes later is read,\n" +
+			"with a warning in SQL, since the new history may have it too.\n" +
 			"Times are epoch milliseconds or RFC 3339.",
 		Example: "  tidemark table swap --dir trial sales --start 2027-01-04T00:00:00Z --end 2027-01-05T00:00:00Z \\\n" +
-			"    --from-table day4 --committed-since 812",
+			"    --from-table day4",
 		Args: arguments("TABLE"),
 	}
 	var order swap.Swap
 	timeFlag(cmd, "start", "the `time` at which the period starts", func(at int64) { order.Period.Start = at })
 	timeFlag(cmd, "end", "the `time` before which it ends", func(at int64) { order.Period.End = at })
 	cmd.Flags().StringVar(&order.From, "from-table", "", "the `table` that has the new history, and that goes")
+	cmd.Flags().BoolVar(&order.FewerRows, "fewer-rows", false, "let the new history have fewer rows than the period has now, as after removing duplicates")
 	file := cmd.Flags().String("from-file", "", "a `file` of add ops that has the new history, as for apply")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("start"), cmd.MarkFlagRequired("end")))
 	cmd.MarkFlagsOneRequired("from-table", "from-file")
@@ -81,12 +82,9 @@ func timeFlag(cmd *cobra.Command, name, usage string, set func(int64)) {
 
 // swapCommand gives cmd the flags of some terms, and has it make the change that order then returns.
 func swapCommand(cmd *cobra.Command, done string, terms *swap.Terms, order func() (swap.Maker, error)) *cobra.Command {
-	cmd.Flags().Func("committed-since", "a `version` by which the history was built, and since which each stream has been committed up to its end", func(text string) error {
-		version, err := strconv.ParseUint(text, 10, 64)
-		terms.CommittedSince = &version
-		return err
-	})
-	cmd.Flags().StringArrayVar(&terms.Keep, "keep", nil, "a `segment` that shares no row with the other half, and so stays and is read whole; may repeat")
+	cmd.Flags().Uint64("committed-since", 0, "")
+	cobra.CheckErr(cmd.Flags().MarkDeprecated("committed-since", "and has no effect: servers are asked what each growing segment has"))
+	cmd.Flags().StringArrayVar(&terms.Keep, "keep", nil, "a `segment` that shares no row with the other half as this leaves it, and so stays and is read whole; may repeat")
 	cmd.Flags().BoolVar(&terms.Force, "force", false, "pass the store's guards of last copies")
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what would move or what is in the way, and change nothing")
 	return clientCommand(cmd, netx.Write, untimed, func(ctx context.Context, s *session, args []string) error {

@@ -78,13 +78,12 @@ func (s shell) reads(table string) []string {
 
 // convertAt48 does what the refusals say, and wants each hour read from one segment.
 func convertAt48(t *testing.T, c *cluster.Cluster, sh shell) {
-	since := sh.version()
 	_, said, _ := sh.try("table", "convert", "sales")
 	contains(t, said, `"40-60" of "live" runs`, `"24-50" of "history" runs`, `"g0" of "live" is growing`)
 	clustertest.Apply(t, c, replacing("g0", hours("live", 60, 80), stream("g1")))
 	clustertest.Apply(t, c, replacing("40-60", hours("live", 40, 48), hours("live", 48, 60)))
 	clustertest.Apply(t, c, replacing("24-50", hours("history", 24, 48), hours("history", 48, 50)))
-	sh.fails("give no earlier time", "table", "convert", "sales", "--committed-since", since, fmt.Sprint("--at=", 24*hour))
+	sh.fails("give no earlier time", "table", "convert", "sales", "--keep=g1", fmt.Sprint("--at=", 24*hour))
 
 	// What comes between its read and its commit would not have been set aside.
 	for _, rival := range []client.Segment{hours("live", 30, 31), hours("history", 72, 73)} {
@@ -98,7 +97,7 @@ func convertAt48(t *testing.T, c *cluster.Cluster, sh shell) {
 	unconverted := testkit.Must(c.Store().CurrentCluster(t.Context())).Version
 	report := ask[struct {
 		Aside []struct{ Table, Of string }
-	}](sh, "table", "convert", "sales", "--committed-since", since)
+	}](sh, "table", "convert", "sales", "--keep=g1")
 	if len(report.Aside) != 2 {
 		t.Fatalf("got %+v", report)
 	}

@@ -36,7 +36,7 @@ func newNightly(w *world.World) *nightly {
 	testkit.Must(n.Apply(model.Intent{Brings: slices.Concat(earlier.Rows, n.live.Rows)},
 		adding(traffic.Line(earlier, "b")), adding(traffic.Line(n.live, "a")), adding(source),
 		traffic.Set("sales", map[string]string{"history_table": "history", "live_table": "live", "handover": "segments"})))
-	n.order = swap.Swap{Terms: swap.Terms{Table: "sales"}, Period: swap.Period{Start: 100, End: 200}, From: "day"}
+	n.order = swap.Swap{Terms: swap.Terms{Table: "sales"}, Period: swap.Period{Start: 100, End: 200}, From: "day", FewerRows: true}
 	return n
 }
 
@@ -83,6 +83,17 @@ func TestASwapKeepsWhatGivesWayAndReadsWhatComesLater(t *testing.T) {
 		time.Sleep(3 * w.Config.Grace)
 		if !slices.Contains(w.Server("a").Holds(), n.live) {
 			t.Errorf("the late row's server holds only %v", w.Server("a").Holds())
+		}
+	})
+}
+
+func TestAKeptLiveSegmentKeepsNoNamesakeInTheHistory(t *testing.T) {
+	world.Run(t, world.Config{}, func(t *testing.T, w *world.World) {
+		n := newNightly(w)
+		n.addLive("part-0", 190, 210)
+		n.order.Keep, n.order.Period.Start = []string{"part-0"}, 0
+		if draft := testkit.Must(n.order.Change(t.Context(), n.Store)); !slices.ContainsFunc(draft.Aside, func(side swap.Aside) bool { return side.Of == "history" }) {
+			t.Errorf("it sets aside only %v", draft.Aside)
 		}
 	})
 }
@@ -139,23 +150,22 @@ func TestASwapSaysWhatIsInItsWay(t *testing.T) {
 		arrange func(*nightly)
 		why     string
 	}{
-		"a straddler":                 {func(n *nightly) { n.addLive("s", 190, 210) }, "straddles"},
-		"one that is vouched for":     {func(n *nightly) { n.addLive("s", 190, 210); n.order.Keep = []string{"s"} }, ""},
-		"a misspelt name":             {func(n *nightly) { n.order.Keep = []string{"s"} }, "to keep"},
-		"a time that the job lacks":   {func(n *nightly) { n.addLive("s", 190) }, "has nothing of that time"},
-		"new history past the period": {func(n *nightly) { n.order.Period.End = 110 }, "not within the period"},
-		"a stream":                    {grow, "--committed-since"},
-		"one from before the job":     {func(n *nightly) { grow(n); n.order.CommittedSince = new(n.w.Model.Head()) }, "has been growing since"},
-		"one from after it":           {func(n *nightly) { n.order.CommittedSince = new(n.w.Model.Head()); grow(n) }, ""},
-		"one whose commit is reverted": {func(n *nightly) {
-			n.order.CommittedSince = new(n.w.Model.Head())
-			stream := n.w.Model.Grow("live", "g", nil)
-			testkit.Must(n.Apply(model.Intent{}, adding(traffic.Line(stream, "a"))))
-			next := traffic.Line(n.w.Model.Grow("live", "next", nil), "a")
-			next.Table = ""
-			commit := testkit.Must(n.Apply(model.Intent{}, client.Op{Op: client.OpReplace, Segment: client.Segment{Table: "live"}, Drop: []string{"g"}, Add: []client.Segment{next}}))
-			testkit.Must(n.Revert(commit, commit)())
-		}, "was undone"},
+		"a straddler":                         {func(n *nightly) { n.addLive("s", 190, 210) }, "straddles"},
+		"one that is vouched for":             {func(n *nightly) { n.addLive("s", 190, 210); n.order.Keep = []string{"s"} }, ""},
+		"a misspelt name":                     {func(n *nightly) { n.order.Keep = []string{"s"} }, "to keep"},
+		"a time that the job lacks":           {func(n *nightly) { n.addLive("s", 190) }, "has nothing of that time"},
+		"new history past the period":         {func(n *nightly) { n.order.Period.End = 110 }, "not within the period"},
+		"a stream of which no server can say": {grow, "no server can say"},
+		"a stream that is vouched for":        {func(n *nightly) { grow(n); n.order.Keep = []string{"g"} }, ""},
+		"history that is vouched for":         {func(n *nightly) { n.order.Keep = []string{"part-0"} }, "only those of the live half"},
+		"a late row that the job lacks":       {func(n *nightly) { n.order.FewerRows = false }, "has 2 rows and the new history 1"},
+		"partitions of another column": {func(n *nightly) {
+			numbered := traffic.Line(n.built, "b")
+			numbered.Table, numbered.Partition, n.order.From = "numbered", new(int32(0)), "numbered"
+			testkit.Must(n.Apply(model.Intent{}, adding(numbered)))
+			n.set("numbered", map[string]string{"x_pinot_partition_column": "shop"})
+			n.set("history", map[string]string{"x_pinot_partition_column": "user"})
+		}, "is partitioned by"},
 		"a synced history":     {func(n *nightly) { n.set("history", map[string]string{"x_sync_source": "/lake"}) }, "still synced"},
 		"a source in mid-pass": {func(n *nightly) { n.set("day", map[string]string{synced.SettingPending: "1"}) }, "still being synced"},
 		"a half as the source": {func(n *nightly) { n.order.From = "live" }, "is a half"},

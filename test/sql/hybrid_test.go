@@ -73,9 +73,9 @@ func (f *feed) trySwap(from, to int, flags ...string) (string, error) {
 }
 
 // swap returns the live half's side table.
-func (f *feed) swap(from, to int, committedSince uint64) (side string) {
+func (f *feed) swap(from, to int, flags ...string) (side string) {
 	f.t.Helper()
-	out, err := f.trySwap(from, to, fmt.Sprint("--committed-since=", committedSince))
+	out, err := f.trySwap(from, to, flags...)
 	if err != nil {
 		f.t.Fatalf("%v\n%s", err, out)
 	}
@@ -94,15 +94,14 @@ func TestHistoryThatWasBuiltApartTakesOverAPeriodAndLosesNoLateRow(t *testing.T)
 	// The job ran when 105 rows had come. So it lacks rows 110 to 150, which are late.
 	f.produce(150)
 	f.build(during(0, 100, both(0, 105)))
-	built := f.head()
-	refused("is growing", 0, 100)
-	refused("has been growing since", 0, 100, fmt.Sprint("--committed-since=", built))
+	refused("has been growing, and has", 0, 100)
 	f.commit(0)
 	f.commit(1)
-	refused("straddles", 0, 100, fmt.Sprint("--committed-since=", built))
+	refused("straddles", 0, 100)
 	f.cutEvery(100)
-	refused("is not within the period", 0, 50, fmt.Sprint("--committed-since=", built))
-	side := f.swap(0, 100, built)
+	refused("is not within the period", 0, 50)
+	refused("--fewer-rows", 0, 100)
+	side := f.swap(0, 100, "--fewer-rows")
 
 	f.exec("CREATE TABLE " + side + " AS " + during(0, 100, both(0, 152)))
 	f.check("FROM " + side)
@@ -119,9 +118,8 @@ func TestHistoryThatWasBuiltApartTakesOverAPeriodAndLosesNoLateRow(t *testing.T)
 
 	t.Log("the period is built again, with all of its rows")
 	f.build(during(0, 100, both(0, 152)) + " UNION ALL SELECT 999, 0, epoch_ms(5000)")
-	built = f.head()
 	f.reload()
-	f.swap(0, 100, built)
+	f.swap(0, 100)
 	f.exec("INSERT INTO clicks FROM (" + both(0, 152) + ") WHERE n IN (110, 120, 130, 140, 150)")
 	f.check("FROM clicks")
 }
@@ -130,9 +128,8 @@ func TestAFirstSwapIsRefusedIfItsTimeIsNotTheLiveHalfs(t *testing.T) {
 	f := newFeed(t)
 	f.joinBySegments()
 	f.build("SELECT * REPLACE (ts::TIMESTAMP_NS AS ts) FROM (" + during(0, 100, both(0, 50)) + ")")
-	built := f.head()
 	f.reload()
-	if out, err := f.trySwap(0, 100, fmt.Sprint("--committed-since=", built)); err == nil || !strings.Contains(out, "could no longer be read") {
+	if out, err := f.trySwap(0, 100); err == nil || !strings.Contains(out, "could no longer be read") {
 		t.Errorf("%v\n%s", err, out)
 	}
 }
@@ -200,14 +197,13 @@ func TestAHybridTableCountsEachRowOnceUnderFaults(t *testing.T) {
 	f := newFeed(t)
 	f.exec("CREATE TABLE clicks AS " + both(0, rows))
 	f.produce(rows)
-	built := f.head()
 	f.commit(1)
 	f.commit(0)
 	f.produce(span)
 	f.cutEvery(span)
 	f.joinBySegments()
 	f.build(during(0, span, "FROM clicks"))
-	f.swap(0, span, built)
+	f.swap(0, span)
 	progress := f.reload()
 	joined := f.head()
 
@@ -261,7 +257,7 @@ func TestAHybridTableCountsEachRowOnceUnderFaults(t *testing.T) {
 	advance := func(from int) {
 		f.build(during(from, from+span, "FROM clicks"))
 		awaitJudged()
-		side := f.swap(from, from+span, built)
+		side := f.swap(from, from+span)
 		awaitJudged()
 		clustertest.Apply(t, f.cluster, client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: side}})
 		awaitJudged()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/bounds"
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -39,6 +40,10 @@ func (c Conversion) Change(ctx context.Context, store *client.Store) (*Draft, er
 		return nil, fmt.Errorf("%q may have dropped rows before the boundary, %s: give no earlier time", d.live.name, date(boundary))
 	}
 
+	if err := d.keep(d.history, d.live); err != nil {
+		return nil, err
+	}
+
 	live, unread := d.take(d.live, Period{placement.NoStart, cut}), d.take(d.history, Period{cut, placement.NoEnd})
 	read := slices.DeleteFunc(slices.Clone(live), func(s client.Segment) bool { return periodOf(s).End <= boundary })
 	d.checkTimesOf(read, d.history.segments)
@@ -48,7 +53,8 @@ func (c Conversion) Change(ctx context.Context, store *client.Store) (*Draft, er
 	if err := d.live.checkNotSynced(); err != nil && len(live) > 0 {
 		return nil, err
 	}
-	if err := d.obstacles(ctx); err != nil {
+	d.checkStreams(ctx, true) // See checkTimeless.
+	if err := d.obstacles("If a segment shares no row with the other half"); err != nil {
 		return nil, err
 	}
 	if err := c.checkTimeless(d); err != nil && len(unread) < len(d.history.segments) && len(live) < len(d.live.segments) {
@@ -60,6 +66,9 @@ func (c Conversion) Change(ctx context.Context, store *client.Store) (*Draft, er
 	d.drop(slices.Concat(unread, live))
 	if d.live.settings[plan.SettingRetention] != "" {
 		d.add(setting(d.live.name, map[string]string{plan.SettingRetention: ""}))
+	}
+	if len(unread) < len(d.history.segments) && cut != placement.NoStart {
+		d.add(setting(d.history.name, map[string]string{hybrid.SettingSwapped: d.swapped(Period{placement.NoStart, cut})}))
 	}
 	d.add(setting(c.Table, map[string]string{plan.SettingHandover: string(plan.BySegments), plan.SettingBoundary: ""}))
 	return d, d.end(ctx)

@@ -22,10 +22,8 @@ import (
 // Terms are what the operator says of a hybrid table.
 type Terms struct {
 	Table string
-	// Keep names segments that share no row with the other half. They stay, and are read whole.
+	// Keep names segments that share no row with the other half, as the change leaves it. They stay, and are read whole.
 	Keep []string
-	// CommittedSince is a version by which the history was built. Each stream has been committed up to its end since.
-	CommittedSince *uint64
 	// Force is as for a change. It waives nothing that this package checks.
 	Force bool
 }
@@ -58,7 +56,8 @@ type Draft struct {
 	history, live table
 	historyGains  client.Op // A table op.
 
-	growing  []client.Segment // That may have rows of the other half.
+	kept     map[client.SegmentRef]bool
+	streams  []stream
 	inTheWay []string
 }
 
@@ -189,13 +188,18 @@ func (d *Draft) setAside(half table, segments []client.Segment) {
 	}
 	settings := map[string]string{}
 	for key, value := range half.settings {
-		if slices.Contains(sideSettings, key) || strings.HasPrefix(key, "x_") && !strings.HasPrefix(key, syncPrefix) {
+		if slices.Contains(sideSettings, key) || strings.HasPrefix(key, "x_") && !strings.HasPrefix(key, syncPrefix) && key != hybrid.SettingSwapped {
 			settings[key] = value
 		}
 	}
 	settings[hybrid.SettingAsideOf] = half.name
 	d.add(setting(side, bounds.Under(bounds.SidePrefix, settings)))
 	d.Aside = append(d.Aside, Aside{side, half.name, len(segments)})
+}
+
+// swapped returns the history's record of the times that were built apart, with one more period.
+func (d *Draft) swapped(p Period) string {
+	return hybrid.WithSwapped(d.history.settings[hybrid.SettingSwapped], p.Start, p.End)
 }
 
 // end says that the halves share no row, as the change leaves them.

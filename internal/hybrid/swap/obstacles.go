@@ -1,7 +1,6 @@
 package swap
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +13,7 @@ import (
 
 // A segment is read whole or not at all. So one that may have rows on both sides of a period's edge is in the way.
 
-// checkHalves refuses halves that another name reads too, since that would lose what is set aside, and a Keep that names nothing.
+// checkHalves refuses halves that another name reads too, since that would lose what is set aside.
 func (d *Draft) checkHalves() error {
 	for _, other := range d.cluster.Tables {
 		history, live, isHybrid := plan.HalvesOf(other.Settings)
@@ -24,10 +23,28 @@ func (d *Draft) checkHalves() error {
 			}
 		}
 	}
+	return nil
+}
+
+// keep notes the halves' segments that the operator vouches for. Each name must be that of one.
+func (d *Draft) keep(halves ...table) error {
+	d.kept = map[client.SegmentRef]bool{}
 	for _, name := range d.terms.Keep {
-		if !slices.ContainsFunc(slices.Concat(d.history.segments, d.live.segments), func(s client.Segment) bool { return s.Name == name }) {
-			return fmt.Errorf("neither %q nor %q has a segment %q to keep", d.history.name, d.live.name, name)
+		var named []client.SegmentRef
+		for _, half := range halves {
+			for _, s := range half.segments {
+				if name == s.Name || name == half.name+"/"+s.Name {
+					named = append(named, client.SegmentRef{Table: half.name, Name: s.Name})
+				}
+			}
 		}
+		if len(named) == 0 {
+			return fmt.Errorf("there is no segment %q to keep: a swap keeps only those of the live half, %q", name, d.live.name)
+		}
+		if len(named) > 1 {
+			return fmt.Errorf("more than one segment is called %q: name the one to keep as TABLE/SEGMENT", name)
+		}
+		d.kept[named[0]] = true
 	}
 	return nil
 }
@@ -36,9 +53,9 @@ func (d *Draft) checkHalves() error {
 func (d *Draft) take(half table, p Period) (within []client.Segment) {
 	for _, s := range half.segments {
 		switch own := periodOf(s); {
-		case !p.meets(own), slices.Contains(d.terms.Keep, s.Name):
+		case !p.meets(own), d.kept[client.SegmentRef{Table: half.name, Name: s.Name}]:
 		case s.Growing:
-			d.growing = append(d.growing, s)
+			d.streams = append(d.streams, stream{s, half.settings, p})
 		case p.has(own):
 			within = append(within, s)
 		default:
@@ -66,81 +83,20 @@ func (d *Draft) checkTimesOf(live, history []client.Segment) {
 	}
 }
 
-type stream struct{ table, name, uri string }
-
-// checkStreams notes each growing segment that began before the history was built. It may have any row of that, since it has no range.
-func (d *Draft) checkStreams(ctx context.Context) error {
-	earlier, since := map[stream]bool{}, d.terms.CommittedSince
-	for _, half := range []string{d.history.name, d.live.name} {
-		if since == nil || !slices.ContainsFunc(d.growing, func(s client.Segment) bool { return s.Table == half }) {
-			continue
+// checkCounts refuses to take more rows from queries than come in their place. A segment that states none may have any number.
+func checkCounts(taken, brought []client.Segment) error {
+	rowsOf := func(segments []client.Segment) (rows int64) {
+		for _, s := range segments {
+			rows += s.Rows
 		}
-		err := d.eachAt(ctx, half, since, func(s client.Segment) { earlier[stream{s.Table, s.Name, s.URI}] = s.Growing })
-		if err != nil {
-			return fmt.Errorf("reading table %q at version %d, since which its streams are said to be committed: %w", half, *since, err)
-		}
+		return rows
 	}
-	undone, err := d.undoneCommits(ctx)
-	if err != nil {
-		return fmt.Errorf("reading the log after version %d, since which streams are said to be committed: %w", *since, err)
+	const advice = "build the period again with all of its rows, or give --fewer-rows if queries may lose those that the new history lacks"
+	if i := slices.IndexFunc(taken, func(s client.Segment) bool { return s.Rows == 0 }); i >= 0 {
+		return fmt.Errorf("nothing was changed, since segment %q of %q states no rows, and may have some that came late: %s", taken[i].Name, taken[i].Table, advice)
 	}
-	for _, s := range d.growing {
-		if since == nil {
-			d.block(s, "is growing, and may have rows that the other half has too: commit its stream up to its end, and then give --committed-since %d", d.version)
-		} else if earlier[stream{s.Table, s.Name, s.URI}] {
-			d.block(s, "has been growing since before version %d: commit its stream up to its end", *since)
-		} else if version := undone[s.Table]; version != 0 {
-			d.block(s, "is in a table where a commit was undone, in version %d: commit its stream up to its end again, and then give --committed-since %d", version, d.version)
-		}
-	}
-	return nil
-}
-
-// undoneCommits returns, for each table, the last version after CommittedSince that brought back a stream which had ended.
-// The commit that the operator speaks of may be the one that it undid.
-func (d *Draft) undoneCommits(ctx context.Context) (map[string]uint64, error) {
-	if d.terms.CommittedSince == nil || len(d.growing) == 0 {
-		return nil, nil
-	}
-	lines, err := d.store.Log(ctx, *d.terms.CommittedSince)
-	if err != nil {
-		return nil, err
-	}
-	defer lines.Close()
-	undone, begun, listed := map[string]uint64{}, map[stream]bool{}, map[client.SegmentRef]stream{}
-	for line, err := range lines.All() {
-		if err != nil {
-			return nil, err
-		}
-		for _, ref := range line.Remove {
-			delete(listed, ref)
-		}
-		for _, s := range line.Put {
-			ref, now := client.SegmentRef{Table: s.Table, Name: s.Name}, stream{s.Table, s.Name, s.URI}
-			if !s.Growing {
-				delete(listed, ref)
-				continue
-			}
-			if begun[now] && listed[ref] != now {
-				undone[s.Table] = line.Version
-			}
-			begun[now], listed[ref] = true, now
-		}
-	}
-	return undone, nil
-}
-
-func (d *Draft) eachAt(ctx context.Context, table string, version *uint64, use func(client.Segment)) error {
-	lines, err := d.store.TablePlacement(ctx, table, version)
-	if err != nil {
-		return err
-	}
-	defer lines.Close()
-	for s, err := range lines.All() {
-		if err != nil {
-			return err
-		}
-		use(s)
+	if had, has := rowsOf(taken), rowsOf(brought); has < had {
+		return fmt.Errorf("nothing was changed, since the period has %d rows and the new history %d, so some may have come late: %s", had, has, advice)
 	}
 	return nil
 }
@@ -153,14 +109,14 @@ func (d *Draft) block(s client.Segment, why string, args ...any) {
 const mostNamed = 100
 
 // obstacles returns the refusal that lists what is in the way, if anything is.
-func (d *Draft) obstacles(ctx context.Context) error {
-	if err := d.checkStreams(ctx); err != nil || len(d.inTheWay) == 0 {
-		return err
+func (d *Draft) obstacles(advice string) error {
+	if len(d.inTheWay) == 0 {
+		return nil
 	}
 	lines := slices.Clone(d.inTheWay[:min(len(d.inTheWay), mostNamed)])
 	if more := len(d.inTheWay) - len(lines); more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more", more))
 	}
 	return errors.New("nothing was changed, since a row could be lost or count twice:\n  " + strings.Join(lines, "\n  ") +
-		"\nIf a segment shares no row with the other half, name it with --keep. It then stays, and is read whole")
+		"\n" + advice + ", name it with --keep. It then stays, and is read whole")
 }

@@ -88,6 +88,9 @@ func (d *Draft) takePartitions(from table) error {
 			return fmt.Errorf("%q has %s=%s and the history has %q, so queries would skip rows: build it as the history is partitioned", from.name, key, from.settings[key], d.history.settings[key])
 		}
 	}
+	if own, other := from.settings[ops.SettingColumn], d.history.settings[ops.SettingColumn]; own != "" && other != "" && own != other {
+		return fmt.Errorf("%q is partitioned by %q and the history by %q, so queries would skip rows: build it as the history is partitioned", from.name, own, other)
+	}
 	if former := from.settings[plan.SettingPartitionFormer]; former != "" && former != d.history.settings[plan.SettingPartitionFormer] {
 		return fmt.Errorf("%q may have segments of the former scheme %s, so queries would skip rows: build it as the history is partitioned", from.name, former)
 	}

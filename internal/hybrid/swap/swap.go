@@ -13,8 +13,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -25,6 +27,8 @@ type Swap struct {
 	// The new history is all of the table From, which goes, or else Lines.
 	From  string
 	Lines []client.Segment
+	// FewerRows says that queries may lose the rows of the period that the new history lacks.
+	FewerRows bool
 }
 
 // Change reads the store, and returns the change that makes the swap, or says what is in its way.
@@ -39,7 +43,7 @@ func (s Swap) Change(ctx context.Context, store *client.Store) (*Draft, error) {
 	if plan.IsUnconverted(d.whole) {
 		return nil, fmt.Errorf("hybrid table %q has a boundary: run `tidemark table convert` first", s.Table)
 	}
-	if err := cmp.Or(d.history.checkNotSynced(), d.live.checkNotSynced()); err != nil {
+	if err := cmp.Or(d.history.checkNotSynced(), d.live.checkNotSynced(), d.keep(d.live)); err != nil {
 		return nil, err
 	}
 	built, err := s.built(ctx, d)
@@ -48,13 +52,18 @@ func (s Swap) Change(ctx context.Context, store *client.Store) (*Draft, error) {
 	}
 	live, old := d.take(d.live, s.Period), d.take(d.history, s.Period)
 	d.checkTimesOf(live, built)
-	if err := d.obstacles(ctx); err != nil {
+	d.checkStreams(ctx, false)
+	if err := d.obstacles("If a segment of the live half shares no row with the new history"); err != nil {
+		return nil, err
+	}
+	if err := checkCounts(slices.Concat(live, old), built); err != nil && !s.FewerRows {
 		return nil, err
 	}
 
 	d.setAside(d.history, old)
 	d.setAside(d.live, live)
 	d.drop(live)
+	d.historyGains.Settings[hybrid.SettingSwapped] = d.swapped(s.Period)
 	d.bring(built, old)
 	if s.From != "" {
 		d.add(client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: s.From}})

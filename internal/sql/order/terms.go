@@ -16,6 +16,14 @@ type Terms struct {
 	// Reads, unless it is nil, has the places of the only columns of the share that the SQL could mean.
 	// It saves binding the others, and a server that passes over it gives the same rows.
 	Reads []int `json:"reads,omitempty"`
+	// Swapped is set for a hybrid table with history that was built apart.
+	Swapped *Swapped `json:"swapped,omitempty"`
+}
+
+// Swapped asks for a warning of any row that the table Live has at one of some times.
+type Swapped struct {
+	Live  string `json:"live"`
+	Times string `json:"times"` // As in hybrid.SettingSwapped.
 }
 
 // Accepts reports whether a table's unaudited doubles may be read. A gateway of format 5

@@ -19,10 +19,12 @@ type piece struct {
 	checked *atomic.Pointer[stamp]
 	// blocks are known from its first check on.
 	blocks *atomic.Pointer[blockSums]
+	// census is the last that was taken of it.
+	census *atomic.Pointer[census]
 }
 
 func pieceAt(path, sha256 string) piece {
-	return piece{path: path, sha256: sha256, checked: new(atomic.Pointer[stamp]), blocks: new(atomic.Pointer[blockSums])}
+	return piece{path: path, sha256: sha256, checked: new(atomic.Pointer[stamp]), blocks: new(atomic.Pointer[blockSums]), census: new(atomic.Pointer[census])}
 }
 
 // writePiece saves a SELECT's rows.

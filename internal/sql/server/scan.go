@@ -36,7 +36,7 @@ func (e *engine) scan(ctx context.Context, o *order.Order, result *dataserver.Re
 	case err != nil:
 		return err
 	}
-	return withWarnings(result, o, read, func() error { return order.WriteResult(result, groups.Append(nil)) })
+	return e.withWarnings(ctx, result, o, read, func() error { return order.WriteResult(result, groups.Append(nil)) })
 }
 
 func (e *engine) groupsOf(ctx context.Context, o *order.Order, request *dataserver.Request, read []*replica) (*scan.Groups, error) {

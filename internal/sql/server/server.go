@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/durable"
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/lake"
@@ -83,6 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	e.lost, e.broke = server.Holder().Lost, stop
 	e.streams, e.kafka, e.stateOf = cfg.Streams, cfg.Kafka, server.Holder().State
 	e.name, e.identity, e.store = cfg.Name, cfg.Identity, server.Store()
+	server.HandleWrite("POST "+hybrid.CountPath, e.serveCount)
 	var watching sync.WaitGroup
 	watching.Go(func() { e.watchWorkers(ctx, server.Holder()) })
 	watching.Go(func() {

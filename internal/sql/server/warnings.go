@@ -3,6 +3,7 @@ package server
 // Whatever keeps a stream's rows or values out of answers is said in each answer that reads it, and in the store's status.
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -58,10 +59,10 @@ func (e *engine) Warnings() map[uint64]string {
 }
 
 // withWarnings frames what writeRows writes, for a gateway that can read that.
-func withWarnings(result *dataserver.Result, o *order.Order, read []*replica, writeRows func() error) error {
+func (e *engine) withWarnings(ctx context.Context, result *dataserver.Result, o *order.Order, read []*replica, writeRows func() error) error {
 	var before, after []byte
 	if o.Terms != nil {
-		before, after = order.Frame(warningsFor(o, read))
+		before, after = order.Frame(append(e.swappedWarnings(ctx, o, read), warningsFor(o, read)...))
 	}
 	_, _ = result.Write(before) // A result remembers a write that has failed.
 	err := writeRows()

@@ -20,7 +20,7 @@ func (c *caller) swap() error {
 	if time.Since(c.sales.began) < time.Duration(n+1)*dayTakes {
 		return errNoChoice
 	}
-	order := swap.Swap{Terms: swap.Terms{Table: sales}, Period: swap.Period{Start: c.sales.start(n), End: c.sales.start(n + 1)}}
+	order := swap.Swap{Terms: swap.Terms{Table: sales}, Period: swap.Period{Start: c.sales.start(n), End: c.sales.start(n + 1)}, FewerRows: true}
 	if err := c.cutAt(n, order.Period); err != nil {
 		return err
 	}
