@@ -67,3 +67,14 @@ func TestAFileIsNotDatedPastARowInThePipe(t *testing.T) {
 		t.Errorf("one write has brought %q", rowsIn(w.file.Name()))
 	}
 }
+
+func TestOneWriterDoesNotDateAFilePastARowInAnothersPipe(t *testing.T) {
+	paused, _, producer := piped(t)
+	_, idle, _ := piped(t)
+	other, old := testkit.Must(OpenWriter(paused.file.Name(), "")), time.Unix(1, 0)
+	defer other.Close()
+	testkit.Check(os.Chtimes(paused.file.Name(), old, old))
+	testkit.Must(producer.WriteString(pipedRow))
+	testkit.Check(other.touch(newInput(other.Header, idle, nil)))
+	testkit.KnownBug(t, "of two writers that share a file, one dates it while the other is paused", testkit.Must(paused.file.Stat()).ModTime().After(old))
+}
