@@ -15,6 +15,8 @@ type cell struct {
 	form form
 	// scale is a short number's decimal places. For any number, it is 0 only if that was written as an integer.
 	scale uint8
+	// isMinusZero is set only as a whole row is written. Everywhere else the two zeros are one value.
+	isMinusZero bool
 }
 
 type form uint8
@@ -33,6 +35,8 @@ func placed(f form, start, end int) cell { return cell{n: int64(start) | int64(e
 
 func (c cell) start() int { return int(uint32(c.n)) }
 func (c cell) end() int   { return int(c.n >> 32) }
+
+func (c cell) isZero() bool { return c.form == formShort && c.n == 0 }
 
 func (c cell) in(buffer []byte) []byte { return buffer[c.start():c.end()] }
 

@@ -170,6 +170,8 @@ func nearestFloat(c cell, sortable []byte, scratch *digits) (f float64, ok bool)
 	var room [48]byte
 	text := room[:0]
 	switch {
+	case c.isMinusZero:
+		return math.Copysign(0, -1), true
 	case sortable == nil && c.size() <= 1<<53: // Both are floats exactly, so only the quotient is rounded.
 		return float64(c.n) / float64(powersOfTen[c.scale]), true
 	case sortable == nil:

@@ -81,10 +81,13 @@ func (m *Merger) rowAsJSON(row int) []byte {
 		}
 		f, c := &r.Fields[i], &r.Columns[i]
 		text = append(appendQuoted(text, []byte(f.Name)), ':')
-		if v.fill(c, &f.Type, row, 1) == nil {
-			text = v.appendJSON(text, one[0])
-		} else {
+		switch err := v.fill(c, &f.Type, row, 1); {
+		case err != nil:
 			text = fmt.Appendf(text, `"%v"`, c.Float(row, f.Type.Width))
+		case f.Type.Kind == columns.Float && one[0].isZero() && math.Signbit(c.Float(row, f.Type.Width)):
+			text = append(text, "-0.0"...)
+		default:
+			text = v.appendJSON(text, one[0])
 		}
 	}
 	m.rowText = append(text, '}')
@@ -197,7 +200,7 @@ func (v *vector) fromHalves(upper, lower int64, scale int) cell {
 // fromFloat returns the shortest decimal that reads as a finite f, which is what an engine would have written as JSON.
 func (v *vector) fromFloat(f float64, width int) cell {
 	// No two decimals of 15 digits are the same float64, so one that reads as f is the shortest.
-	if n := math.RoundToEven(f * 1e4); width == 8 && math.Abs(n) < 1e15 && n/1e4 == f {
+	if n := math.RoundToEven(f * 1e4); f == 0 || width == 8 && math.Abs(n) < 1e15 && n/1e4 == f {
 		return short(int64(n), 4)
 	}
 	var room [32]byte

@@ -104,6 +104,7 @@ func (m *Merger) eachWholeColumn(use func(name string, v *vector) error) error {
 			v.sortable = reserve(v.sortable, len(value)+numberOverhead, &m.pacer)
 			if err = errTwice; v.cells[row].form == formNull {
 				v.cells[row], err = v.fromJSON(value)
+				v.cells[row].isMinusZero = v.cells[row].isZero() && value[0] == '-'
 			}
 			if err != nil {
 				return fmt.Errorf("merge: column %.60q cannot be returned as Arrow: %w", name, err)
