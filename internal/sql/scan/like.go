@@ -17,7 +17,8 @@ type pattern struct {
 	texts []string
 	// verdicts has 0 for a code that has yet to be tried, and otherwise 1 if it fails or 2 if it passes.
 	verdicts []uint8
-	tried    int
+	// tried counts those that rows have asked for. All before swept have a verdict.
+	tried, swept int
 }
 
 func (t *Test) patternOf(c *Column) *pattern {
@@ -60,6 +61,11 @@ func (p *pattern) match(c *Column, block int, rows *mask) mask {
 	if p.verdicts == nil {
 		p.verdicts = make([]uint8, len(p.texts)+1)
 	}
+	if p.tried >= max(textsInCache, len(p.texts)/16) {
+		for end := min(p.swept+sweptAtOnce, len(p.verdicts)); p.swept < end; p.swept++ {
+			p.try(uint64(p.swept))
+		}
+	}
 	passed, unknown := c.codes.lookUp(block, rows, p.verdicts)
 	for word, set := range &unknown {
 		for ; set != 0; set &= set - 1 {
@@ -74,17 +80,38 @@ func (p *pattern) match(c *Column, block int, rows *mask) mask {
 func (p *pattern) passes(code uint64) uint64 {
 	if p.verdicts[code] == 0 {
 		p.try(code)
-		if p.tried++; p.tried == max(textsInCache, len(p.texts)/16) {
-			for other := range p.verdicts {
-				p.try(uint64(other))
-			}
-		}
+		p.tried++
 	}
 	return uint64(p.verdicts[code] - 1)
 }
 
 // Past textsInCache, each text that is tried out of order waits for memory. Once a sixteenth have been, the rest are tried in order.
-const textsInCache = 1 << 15
+// Each block takes sweptAtOnce of those, so that the scan can be stopped between any two.
+const textsInCache, sweptAtOnce = 1 << 15, 16 * blockRows
+
+// A scan cannot be killed as DuckDB's workers can. So these bound a plan's patterns, and with them the work of one block.
+const mostPatterns, mostPatternBytes = 16, 1024
+
+// patterns returns those of all of a plan's tests.
+func (p *Plan) patterns() []string {
+	found := p.Where.appendPatterns(nil)
+	for _, m := range p.Measures {
+		if m.Filter != nil {
+			found = m.Filter.appendPatterns(found)
+		}
+	}
+	return found
+}
+
+func (t *Test) appendPatterns(found []string) []string {
+	if t.Op == Like || t.Op == ILike {
+		return append(found, t.Texts...)
+	}
+	for i := range t.Tests {
+		found = t.Tests[i].appendPatterns(found)
+	}
+	return found
+}
 
 func (p *pattern) try(code uint64) {
 	if p.verdicts[code] = 1; code != null && p.matches(p.texts[code-1]) != p.not {

@@ -10,6 +10,7 @@ package scan
 import (
 	"errors"
 	"slices"
+	"strings"
 )
 
 // ErrDeclined marks work that the scan cannot do exactly as DuckDB would, or within its memory. DuckDB must then do it.
@@ -74,6 +75,9 @@ func (p *Plan) Check(types []Type) error {
 	if len(p.Keys) > mostKeys || len(p.Measures) > mostMeasures || !p.Where.suits(types, 0) ||
 		slices.ContainsFunc(p.Keys, func(k Key) bool { return !k.suits(types) }) ||
 		slices.ContainsFunc(p.Measures, func(m Measure) bool { return !m.suits(types) }) {
+		return errPlan
+	}
+	if patterns := p.patterns(); len(patterns) > mostPatterns || len(strings.Join(patterns, "")) > mostPatternBytes {
 		return errPlan
 	}
 	if f := p.First; f != nil && (f.Rows < 1 || f.Rows > MostFirst || classAt(types, f.Column) == Unknown) {

@@ -109,15 +109,16 @@ func (s *scanner) findBlocks(level, at, blocks int) {
 	}
 }
 
-// lookEvery is the number of blocks between looks at the context.
+// lookEvery is the number of blocks between looks at the context, for a plan with no pattern.
 const lookEvery = 64
 
 func (s *scanner) run(ctx context.Context, columns []*Column) error {
 	if err := s.prepare(columns); err != nil {
 		return err
 	}
+	isSlow := len(s.groups.plan.patterns()) > 0
 	for i, c := range s.blocks {
-		if i%lookEvery == 0 && ctx.Err() != nil {
+		if (isSlow || i%lookEvery == 0) && ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if i == sampleBlocks && s.dense && s.groups.hasBags {
