@@ -26,8 +26,6 @@ type First struct {
 // then call [Planner.Narrow] and [Narrowing.Enough] in turn. See journal/avoiding-work.md.
 type Narrowing struct {
 	First
-	// Uncounted begins with one segment, whatever its rows. What is read then tells nothing of rows that the client may not see.
-	Uncounted bool
 
 	tries int // that were not enough
 	// The next try reaches a time if reaches is set, or else a number of segments.
@@ -54,9 +52,6 @@ const (
 func (p *Planner) Narrow(s *placement.Snapshot, q Query, n *Narrowing, scratch *Plan) (try Query, unread int, err error) {
 	if n.Rows <= 0 || n.Rows > mostFirst || n.tries >= mostTries {
 		return q, 0, nil
-	}
-	if n.Uncounted {
-		n.segments = max(n.segments, 1)
 	}
 	scratch.reset()
 	all := placement.Survey{Oldest: n.Oldest, Rows: cmp.Or(n.segments, n.Rows), OneEach: n.segments > 0}

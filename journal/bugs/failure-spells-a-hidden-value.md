@@ -13,5 +13,4 @@ So a search by halves gave the least and greatest value of any column, in a file
 
 **Cost.** A filtered table's plan cannot use statistics. In three runs each on a busy machine, that grouping took 0.40 to 0.55 s, against 0.36 to 0.46 s.
 
-**What is left.** A file that `--time` skips runs nothing, so `tenant::BOOLEAN AND ts > $1` fails only below the file's last time, which may be a hidden row's.
-The count of segments in each answer tells the same. To hide both, a tenant's statements would have to read every file, so the manual states it.
+**What was left.** A file that `--time` skips runs nothing, which told of hidden rows' times. [That has its own entry](skipping-tells-hidden-times.md).

@@ -107,17 +107,9 @@ func (a *attempt) explainPart(ctx context.Context, part *split.Part) (string, er
 	if err != nil {
 		return "", err
 	}
-	read, servers := 0, map[string]bool{}
-	for _, half := range append(route.Halves, client.Half{Plan: route.Plan}) {
-		for server, segments := range half.Plan {
-			read, servers[server] = read+len(segments), true
-		}
-	}
-	line := fmt.Sprintf("reads %s of %s on %s", english.Plural(read, "segment", ""), duck.Name(part.Table.Name), english.Plural(len(servers), "server", ""))
-	// An answer counts the segments read too. The others hold only rows that such a client may not see, or did not ask for.
-	if filter, _ := a.filterOf(part.Table.Name); len(filter) == 0 {
-		byBounds := route.RuledOut.ByBounds
-		line += fmt.Sprintf("; pruned %d by time or key and %d by bounds", a.segmentsOf(part.Table.Name)-read-byBounds, byBounds)
+	line := "reads the token's rows of " + duck.Name(part.Table.Name)
+	if !a.hidesRows(part.Table) {
+		line = a.explainRoute(part.Table.Name, route)
 	}
 	if part.MayPruneMore {
 		line += "; a subquery's answer may prune more"
@@ -129,6 +121,18 @@ func (a *attempt) explainPart(ctx context.Context, part *split.Part) (string, er
 		line += "; servers join all of " + duck.Name(joined.Name)
 	}
 	return line, nil
+}
+
+func (a *attempt) explainRoute(table string, route client.Answer) string {
+	read, servers := 0, map[string]bool{}
+	for _, half := range append(route.Halves, client.Half{Plan: route.Plan}) {
+		for server, segments := range half.Plan {
+			read, servers[server] = read+len(segments), true
+		}
+	}
+	byBounds := route.RuledOut.ByBounds
+	return fmt.Sprintf("reads %s of %s on %s; pruned %d by time or key and %d by bounds",
+		english.Plural(read, "segment", ""), duck.Name(table), english.Plural(len(servers), "server", ""), a.segmentsOf(table)-read-byBounds, byBounds)
 }
 
 // segmentsOf counts a table's, or those of its halves.

@@ -214,6 +214,6 @@ func (a *attempt) pour(ctx context.Context, conn *duck.Conn, part *split.Part) e
 	if err != nil {
 		return err
 	}
-	a.answer.count(verdict)
+	a.answer.count(verdict, a.Grant)
 	return flush()
 }

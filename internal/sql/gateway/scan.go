@@ -61,7 +61,7 @@ func (a *attempt) scan(ctx context.Context) error {
 	}
 	a.answer.Columns, a.answer.Rows, a.answer.Parts, a.answer.Scanned = query.Columns(), rows, len(answers), true
 	for _, answer := range answers {
-		a.answer.count(answer.Answer)
+		a.answer.count(answer.Answer, a.Grant)
 		a.answer.warn(answer.warnings)
 	}
 	return nil

@@ -127,7 +127,7 @@ func (a *Answer) next(ctx context.Context) error {
 		return nil
 	default:
 		err = s.explain(s.err)
-		a.count(s.verdict)
+		a.count(s.verdict, s.grant)
 	}
 	a.Close()
 	return err

@@ -64,7 +64,7 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 		}
 	}
 	some := &tenant.Grant{Client: "acme", Tables: map[string]order.Filter{"events": {"page": {"/"}}}}
-	if got := explain(days, some); !strings.Contains(got, "reads 2") || strings.Contains(got, "pruned") || explain(join, some) != gateway.UnknownTable {
+	if got := explain(days, some); !strings.Contains(got, "reads the token's rows") || strings.Contains(got, "segment") || strings.Contains(got, "pruned") || explain(join, some) != gateway.UnknownTable {
 		t.Errorf("a tenant that sees some rows of one table is told %q, and of a join %q", got, explain(join, some))
 	}
 

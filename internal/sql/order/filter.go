@@ -49,11 +49,8 @@ func (f Filter) Keys(table *schema.Table) []string {
 	return nil
 }
 
-// Where returns the clause that keeps the rows which the filter shows, or "". value gives SQL for a column.
-func (f Filter) Where(value func(name string) string) string {
-	if len(f) == 0 {
-		return ""
-	}
+// Condition holds for the rows that a filter with some columns shows. value gives SQL for a column.
+func (f Filter) Condition(value func(name string) string) string {
 	var conditions []string
 	for name, values := range f {
 		texts := make([]string, len(values))
@@ -62,10 +59,10 @@ func (f Filter) Where(value func(name string) string) string {
 		}
 		conditions = append(conditions, fmt.Sprintf("CAST(%s AS VARCHAR) IN (%s)", value(name), strings.Join(texts, ", ")))
 	}
-	return " WHERE " + strings.Join(conditions, " AND ")
+	return strings.Join(conditions, " AND ")
 }
 
-// Fence returns SQL for rows that have been through [Filter.Where], such that nothing else is worked out before that.
+// Fence returns SQL for rows that have been through [Filter.Condition], such that nothing else is worked out before that.
 //
 // DuckDB would merge the user's conditions with these, and promises no order among them. A cast that
 // failed on a hidden row would quote its value. It moves no condition past a LIMIT, however large.

@@ -37,7 +37,7 @@ func TestNoExpressionIsWorkedOutOnAHiddenRow(t *testing.T) {
 			run := func(rows string) error {
 				return conn.Exec(t.Context(), "WITH t AS NOT MATERIALIZED ("+rows+") SELECT code FROM t "+rest)
 			}
-			if err := run(filter.Fence(columns, "FROM "+file+filter.Where(duck.Name))); err != nil {
+			if err := run(filter.Fence(columns, "FROM "+file+" WHERE "+filter.Condition(duck.Name))); err != nil {
 				t.Errorf("%v, %s: %v", filter, rest, err)
 			}
 			if run("FROM "+file) == nil {
@@ -50,7 +50,7 @@ func TestNoExpressionIsWorkedOutOnAHiddenRow(t *testing.T) {
 func TestDuckDBKnowsNoBoundsOfFilteredRows(t *testing.T) {
 	conn, file, columns := tenantsFile(t)
 	filter := Filter{"name": {"0"}}
-	filtered := "FROM " + file + filter.Where(duck.Name)
+	filtered := "FROM " + file + " WHERE " + filter.Condition(duck.Name)
 	for rows, known := range map[string]bool{filtered: true, filter.Fence(columns, filtered): false} {
 		bounds := testkit.Must(conn.Row(t.Context(), "SELECT concat(stats(code), stats(codes), stats(plain), stats(within), stats(keyed)) FROM ("+rows+") LIMIT 1"))[0]
 		if strings.Contains(bounds, "secret") != known {
@@ -63,7 +63,7 @@ func TestDuckDBKnowsNoBoundsOfFilteredRows(t *testing.T) {
 func TestAUsersConditionIsPlannedAfterTheFilter(t *testing.T) {
 	conn, file, columns := tenantsFile(t)
 	filter := Filter{"name": {"0", "acme"}}
-	fenced := filter.Fence(columns, "FROM "+file+filter.Where(duck.Name))
+	fenced := filter.Fence(columns, "FROM "+file+" WHERE "+filter.Condition(duck.Name))
 	plan := testkit.Must(conn.Row(t.Context(), "EXPLAIN (FORMAT json) FROM ("+fenced+") WHERE code = 'probe'"))[1]
 	input := plan
 	for strings.Contains(input, "probe") {

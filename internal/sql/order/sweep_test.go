@@ -51,7 +51,7 @@ func TestNoFunctionOrCastFailsForAHiddenRow(t *testing.T) {
 			testkit.Check(conn.Exec(t.Context(), fmt.Sprintf(`COPY (SELECT if(range %% 4 < 2, 'acme', 'zeta') AS tenant, [%s][1 + range %% 4]::%s AS v
 				FROM range(400) WHERE %s) TO %s`, strings.Join(quoted, ", "), kind, kept, file)))
 			sources[2] = cmp.Or(sources[2], "FROM "+file)
-			sources[i] = filter.Fence(testkit.Must(conn.Describe(t.Context(), "FROM "+file)), "FROM "+file+filter.Where(duck.Name))
+			sources[i] = filter.Fence(testkit.Must(conn.Describe(t.Context(), "FROM "+file)), "FROM "+file+" WHERE "+filter.Condition(duck.Name))
 		}
 		rows[kind] = sources
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/schema"
 )
 
-// rowsOf returns SQL for those of some replicas' rows that a filter shows, with a table's columns.
-func (e *engine) rowsOf(table *schema.Table, columns []duck.Column, filter order.Filter, terms *order.Terms, replicas []*replica) string {
+// rowsOf returns SQL for those of some replicas' rows that a filter shows, with a table's columns. during is as for [replica.shown].
+func (e *engine) rowsOf(table *schema.Table, columns []duck.Column, filter order.Filter, during schema.Range, terms *order.Terms, replicas []*replica) string {
 	if len(replicas) == 0 {
 		return "SELECT " + valuesIn(table, columns, new(replica), terms) + " LIMIT 0"
 	}
@@ -33,10 +33,7 @@ func (e *engine) rowsOf(table *schema.Table, columns []duck.Column, filter order
 	selects := make([]string, len(alike))
 	for i, replicas := range alike {
 		// The filter comes before the other columns' casts, which could fail on a hidden row.
-		where := filter.Where(func(name string) string {
-			column, _ := table.Column(name)
-			return replicas[0].value(table, column, terms)
-		})
+		where := replicas[0].shown(table, filter, during, terms)
 		selects[i] = "SELECT " + valuesIn(table, columns, replicas[0], terms) + " " + fromFiles(replicas...) + where
 	}
 	return filter.Fence(columns, union(selects))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/dataserver"
@@ -21,11 +22,11 @@ func orderOfTenant7(value, kind string) order.Order {
 // A hybrid table has its live half's types, whatever its history's folders hold.
 func TestAFolderDoesNotBecomeAnotherTenants(t *testing.T) {
 	r := newRig(t)
-	for i, c := range [][2]string{{"7", "1"}, {"8", "0"}, {"007", refused}, {"6.9", refused}, {"0x7", refused}} {
+	for i, c := range [][2]string{{"7", "1"}, {"8", "0"}, {"007", "0"}, {"6.9", "0"}, {"0x7", "0"}} {
 		id := uint64(i + 1)
 		testkit.Check(r.loadNamed("tenant="+c[0]+"/a.parquet", id, 1, r.parquet("SELECT 1 AS x")))
 		got, _, err := r.send(orderOfTenant7("count(*)", "INTEGER"), dataserver.Request{IDs: []uint64{id}})
-		if got != c[1] || isRejection(err) != (c[1] == refused) {
+		if got != c[1] || err != nil {
 			t.Errorf("tenant=%s: got %q, %v", c[0], got, err)
 		}
 	}
@@ -47,6 +48,27 @@ func TestAHiddenRowFailsNoStatement(t *testing.T) {
 			if got, _, err := r.send(o, request); !isRejection(err) {
 				t.Errorf("%s, with no filter: got %q, %v", tenant, got, err)
 			}
+		}
+	}
+}
+
+func TestAValueThatCannotBeConvertedFailsOnlyATenantWhoseItMayBe(t *testing.T) {
+	r := newRig(t)
+	for i, c := range []struct{ stored, wanted, shown, want string }{
+		{"['7', '7', 'demo', '07']", "BIGINT", "7", "2"},
+		{"['7', 'demo']", "BIGINT", "demo", refused},
+		{"[7, 7.25, 'nan'::DOUBLE]::DOUBLE[]", "BIGINT", "7", "1"},
+		{"[7, 1e12]::BIGINT[]", "INTEGER", "7", "1"},
+		{"[0, 1, 2]", "BOOLEAN", "true", "1"},
+		{"[7.5, 8]::DOUBLE[]", "VARCHAR", "7.5", "1"},
+		{"[7.5, 8]::DOUBLE[]", "VARCHAR", "8", refused},
+	} {
+		id := uint64(i + 1)
+		testkit.Check(r.loadFile(id, int64(strings.Count(c.stored, ",")+1), r.parquet("SELECT 1 AS x, unnest("+c.stored+") AS tenant")))
+		o := orderOfTenant7("count(*)", "INTEGER")
+		o.Share.Columns[len(o.Share.Columns)-1].Type, o.Share.Unlike, o.Filter = c.wanted, []string{"tenant"}, order.Filter{"tenant": {c.shown}}
+		if got, _, err := r.send(o, dataserver.Request{IDs: []uint64{id}}); got != c.want || isRejection(err) != (c.want == refused) {
+			t.Errorf("%+v: got %q, %v", c, got, err)
 		}
 	}
 }

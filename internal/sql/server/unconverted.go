@@ -16,7 +16,6 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/schema"
-	"github.com/tidemark/tidemark/placement"
 )
 
 func isHalf(o *order.Order, request *dataserver.Request) bool {
@@ -54,13 +53,6 @@ func (e *engine) runHalf(ctx context.Context, o *order.Order, request *dataserve
 
 // within narrows rows to a request's range. timeless is the condition for those with no time.
 func within(table *schema.Table, rows string, request *dataserver.Request, timeless string) string {
-	millis := table.Millis(duck.Name(table.Time))
-	condition := "true"
-	if request.Start != placement.NoStart {
-		condition += fmt.Sprintf(" AND %s >= %d", millis, request.Start)
-	}
-	if request.End != placement.NoEnd {
-		condition += fmt.Sprintf(" AND %s < %d", millis, request.End)
-	}
+	condition := inRange(table.Millis(duck.Name(table.Time)), schema.Range{Start: request.Start, End: request.End})
 	return fmt.Sprintf("FROM (%s) WHERE CASE WHEN %s IS NULL THEN %s ELSE %s END", rows, duck.Name(table.Time), timeless, condition)
 }

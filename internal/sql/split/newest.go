@@ -36,6 +36,36 @@ func (part *Part) FillFirst(ctx context.Context, conn *duck.Conn, narrow func(*p
 	}
 }
 
+// spans are those of the tries of [Part.FillFirstByClock].
+var spans = []time.Duration{time.Hour, 24 * time.Hour, 32 * 24 * time.Hour}
+
+// FillFirstByClock is [Part.FillFirst] for a client that may learn nothing of segments' ranges. Its tries go by the statement alone:
+// the range's last hour up to now, then its last day and month, and then all of it. For the oldest rows they begin at its start.
+func (part *Part) FillFirstByClock(ctx context.Context, conn *duck.Conn, now time.Time, gather func(try *Part) error) error {
+	for _, span := range spans {
+		try := *part
+		if !part.First.Oldest {
+			try.Start = max(part.Start+span.Milliseconds(), min(part.End, now.UnixMilli())) - span.Milliseconds()
+		} else if part.Start != placement.NoStart {
+			try.End = min(part.End-span.Milliseconds(), part.Start) + span.Milliseconds()
+		}
+		if try.Start == part.Start && try.End == part.End {
+			break
+		}
+		if err := gather(&try); err != nil {
+			return err
+		}
+		rows, last, err := part.firstRows(ctx, conn)
+		if err != nil || rows >= part.First.Rows && last != placement.NoStart && try.Start <= last && last < try.End {
+			return err
+		}
+		if err := conn.Exec(ctx, "DELETE FROM "+duck.Name(part.Into)); err != nil {
+			return err
+		}
+	}
+	return gather(part)
+}
+
 // firstRows counts the wanted rows that the part's table has, and returns the millisecond of the last.
 func (part *Part) firstRows(ctx context.Context, conn *duck.Conn) (rows, last int64, _ error) {
 	extreme, direction := "min", "DESC"
