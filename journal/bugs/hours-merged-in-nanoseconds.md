@@ -10,4 +10,4 @@
 
 **Test.** `TestNoNameOrCallIsLeftToDuckDB`.
 
-**Cost.** Such a truncation is no longer one of the scan's own keys, but a formula.
+**Cost.** Each takes a few more steps for a row in nanoseconds. That was not timed.
