@@ -38,8 +38,16 @@ func (s Step) checkBuiltFrom(t trade) error {
 			return err
 		}
 	}
+	// History with no range meets every time. Unless the rows are only shared out anew, it stands for none that has a range.
+	if slices.ContainsFunc(t.historyGone, hasNoRange) && rowsOf(t.historyCame) != rowsOf(t.historyGone) {
+		t.historyGone = slices.DeleteFunc(slices.Clone(t.historyGone), hasNoRange)
+		t.historyCame = slices.DeleteFunc(slices.Clone(t.historyCame), hasNoRange)
+		return s.checkBuiltFrom(t)
+	}
 	return nil
 }
+
+func hasNoRange(s placement.Segment) bool { return s.Start == placement.NoStart && isOpen(&s) }
 
 // periods splits a trade wherever no segment spans the cut. A row keeps its time, so none passes from one period to another.
 func (t *trade) periods() (periods []trade) {
@@ -99,7 +107,7 @@ func endOf(t *placement.Table) int64 {
 
 func (t *trade) checkRows() error {
 	gone := slices.Concat(t.historyGone, t.liveGone)
-	uncounted := func(s placement.Segment) bool { return s.Rows == 0 || isOpen(&s) }
+	uncounted := func(s placement.Segment) bool { return s.Rows == 0 || s.Growing }
 	if had, has := rowsOf(gone), rowsOf(t.historyCame)+rowsOf(t.liveCame); has > had && !slices.ContainsFunc(gone, uncounted) {
 		return fmt.Errorf("the new history makes %d rows out of %d", has, had)
 	}

@@ -182,11 +182,23 @@ func (im *Import) checkHalves(head *placement.Snapshot) error {
 	for _, name := range im.declared.hybrids(head) {
 		settings := head.Table(name).Settings()
 		history, live, _ := plan.HalvesOf(settings)
-		if why := im.partsHandover(head, history, live); why != "" && !plan.IsUnconverted(settings) {
+		if why := cmp.Or(im.predatesJoin(head, name, history, live), im.partsHandover(head, history, live)); why != "" && !plan.IsUnconverted(settings) {
 			return refusal.New(refusal.NeedsForce, "hybrid table %q: %s; or set force if that is meant", name, why)
 		}
 	}
 	return nil
+}
+
+// predatesJoin says if an export would take a half's data back to when it was not read with the other half.
+func (im *Import) predatesJoin(head *placement.Snapshot, whole string, halves ...string) (why string) {
+	joined := premise.LastJoin(head, whole)
+	for _, half := range halves {
+		if e := im.effects[half]; e != nil && e.rollsBack && e.exported < joined && (e.added != nowhere || e.given != nowhere || e.taken != nowhere) {
+			return fmt.Sprintf("the export of %q is from before version %d, which joined or converted the halves, so they may share rows that would count twice: "+
+				"import a later export", half, joined)
+		}
+	}
+	return ""
 }
 
 // partsHandover says if an export would take one half back over a handover, and leave the other.

@@ -112,6 +112,9 @@ func (j judge) objection() (op int, _ error) {
 		if err := j.checkRequirement(t); err != nil {
 			return t.op, err
 		}
+		if op, err := j.checkHandedOver(t); err != nil {
+			return op, err
+		}
 		if op, err := j.checkPartitions(t); err != nil {
 			return op, err
 		}

@@ -22,14 +22,18 @@ func (d *Draft) noteRebuilds(head *placement.Snapshot) {
 	}
 }
 
-// noteJoin gives each of two tables that become halves the rebuilt times of the other.
+// noteJoin records when two tables become halves, and gives each the rebuilt times of the other.
 func (d *Draft) noteJoin(step hybrid.Step) {
 	settings := step.After.Table(step.Table).Settings()
-	if plan.HandoverOf(settings) != plan.BySegments || !hybrid.Joins(step.Before.Table(step.Table).Settings(), settings) {
-		return
+	switch {
+	case !hybrid.Joins(step.Before.Table(step.Table).Settings(), settings):
+	case plan.HandoverOf(settings) == plan.BySegments:
+		history, live, _ := plan.HalvesOf(settings)
+		d.rebuilt.Share(step.Before, history, live)
+		d.records = append(d.records, premise.JoinFact(step.Table, d.rebuilt.Version))
+	case premise.LastJoin(step.Before, step.Table) != 0:
+		d.records = append(d.records, premise.JoinFact(step.Table, 0))
 	}
-	history, live, _ := plan.HalvesOf(settings)
-	d.rebuilt.Share(step.Before, history, live)
 }
 
 // noteRevert records the sealed segments that a revert brings back to a rebuilt time, since they may be that rebuild's.
@@ -66,13 +70,17 @@ func sealedOf(segments iter.Seq[placement.Segment]) iter.Seq[placement.Segment] 
 	}
 }
 
-// handedOver returns the times of the segments that the change drops from a table's other half.
-// What it adds at those times takes their place, unless a backfill says otherwise.
+// handedOver returns the times at which what the change adds to a table takes the place of segments of its other half.
 func (d *Draft) handedOver(table string) hybrid.Times {
-	var spans hybrid.Spans
-	if slices.ContainsFunc(hybrid.Over(d.head, table), d.change.declares) {
+	if slices.ContainsFunc(hybrid.Over(d.head, table), d.change.declares) { // A backfill has none of their rows.
 		return nil
 	}
+	return d.droppedBeside(table)
+}
+
+// droppedBeside returns the times of the segments that the change drops from a table's other half.
+func (d *Draft) droppedBeside(table string) hybrid.Times {
+	var spans hybrid.Spans
 	for _, half := range hybrid.ReadWhole(d.head, table) {
 		if other := d.byName[half]; other != nil && half != table {
 			for _, s := range other.slots {

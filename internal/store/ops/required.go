@@ -44,6 +44,25 @@ func (d *Draft) barrable() (names []string) {
 	return names
 }
 
+// checkHandedOver refuses to give a half, in place of the other's segments, one that its requirement lets no router ask.
+func (j judge) checkHandedOver(t *table) (op int, _ error) {
+	if plan.RequirementOf(t.settings) == (plan.Requirement{}) {
+		return 0, nil
+	}
+	dropped := j.droppedBeside(t.name)
+	if len(dropped) == 0 {
+		return 0, nil
+	}
+	askable := j.after.Askable(t.settings, j.nextServer)
+	for _, s := range j.slots {
+		if s.table == t && s.bringsSealed() && dropped.Meet(&s.now) && askable.Count(j.outcome(s).Online) == 0 {
+			return s.op, fmt.Errorf("segment %q takes the place of the other half's, and would have no usable replica in a zone or tier that table %q requires; "+
+				"give it one there first", s.now.Name, t.name)
+		}
+	}
+	return 0, nil
+}
+
 // moment is a time at which a change may not bar replicas.
 type moment struct {
 	before, after copies.Fleet

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // A router's placement has no facts, and a guard that finds none lets a change pass. So a restore that takes such a placement
@@ -38,6 +39,13 @@ func RolledForward(backup, later *placement.Snapshot, epoch uint64) (facts []pla
 			if s.Growing && kept != "" {
 				facts = append(facts, placement.Fact{Key: key, Value: kept})
 			}
+		}
+		if plan.HandoverOf(t.Settings()) == plan.BySegments {
+			joined := premise.LastJoin(backup, t.Name())
+			if hybrid.Joins(backup.Table(t.Name()).Settings(), t.Settings()) {
+				joined = epoch
+			}
+			facts = append(facts, premise.JoinFact(t.Name(), joined))
 		}
 		refuted := backup.Fact(factRefuted(t.Name()))
 		if came.partitioned {
