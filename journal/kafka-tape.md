@@ -24,6 +24,7 @@ A tape is a file with no name, and an index in memory. It forgets a reply once n
 
 The first tape lost rows. It had the client library read a stored reply from the offset that was wanted. The library then skipped the marker that ended an aborted transaction, and dropped the same producer's next, committed one.
 Every test passed, and so did the testers' cases. A run with random faults and transactions lacked 51 rows of 16,537. A reply is now always read from where it was fetched, and then cut (`TestATapeReadFromAnyOffsetGivesWhatKafkaWould`).
+Two more such runs then had every one of 44,711 records, and 350 answers had none wrong.
 
 ## An offset needs its epoch
 
@@ -38,6 +39,7 @@ No real broker is at hand. The tests' broker plays three things from Kafka's sou
 ## Cost
 
 - `TMPDIR` holds each unsealed record twice. The second copy is as Kafka stored it, so often compressed.
+- `BenchmarkASealerSavesATopic` gave 194,000 to 204,000 rows a CPU-second before, and 183,000 to 199,000 after, in three alternating runs on a busy machine.
 - The `uri` gains `epoch`, `gap`, `rewinds` and `closed`, which 0.7 cannot read. Until format 8 the first two are left out, and a step that needs the others is refused.
 - A rescue runs in the loop that renews the table's mark, so a long one lets that lapse.
 
