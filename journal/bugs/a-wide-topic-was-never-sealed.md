@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB holds a row group of 122,880 rows whole, at 16 bytes for each text, NULL or not.
 
-**Fix.** A group has at most 8 million values. Tables of up to 68 columns are written as before.
+**Fix.** A group has at most 8 million values, also where a server merges its pieces. Tables of up to 68 columns are written as before.
 
-**Test.** `TestAWideTablesFileHasRowGroupsThatFitInMemory`.
+**Test.** `TestAWideTablesFileHasRowGroupsThatFitInMemory`, `TestAWideStreamsMergedPieceHasRowGroupsThatFitInMemory`.

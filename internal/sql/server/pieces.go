@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
 )
 
 // piece is a Parquet file that never changes.
@@ -27,15 +29,15 @@ func pieceAt(path, sha256 string) piece {
 	return piece{path: path, sha256: sha256, checked: new(atomic.Pointer[stamp]), blocks: new(atomic.Pointer[blockSums]), census: new(atomic.Pointer[census])}
 }
 
-// writePiece saves a SELECT's rows.
-func (e *engine) writePiece(ctx context.Context, rows int, sql string) (piece, error) {
+// writePiece saves a SELECT's rows. The more columns it is said to have, the smaller are its row groups.
+func (e *engine) writePiece(ctx context.Context, rows int, sql string, columns ...duck.Column) (piece, error) {
 	return e.makePiece(rows, func(path string) error {
 		conn, err := e.checker.Connect()
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
-		return conn.Exec(ctx, "COPY ("+sql+") TO "+duck.Text(path))
+		return conn.Exec(ctx, fmt.Sprintf("COPY (%s) TO %s (FORMAT parquet, ROW_GROUP_SIZE %d)", sql, duck.Text(path), schema.GroupRows(columns)))
 	})
 }
 
@@ -65,7 +67,7 @@ func (e *engine) merge(ctx context.Context, r *replica) ([]piece, error) {
 	if err := e.verify(ctx, (*replica).checkBytes, &last); err != nil { // A copy of a damaged piece would look sound.
 		return nil, err
 	}
-	p, err := e.writePiece(ctx, rows, fromFiles(&last))
+	p, err := e.writePiece(ctx, rows, fromFiles(&last), r.cursor.Columns...)
 	if err != nil {
 		return nil, err
 	}
