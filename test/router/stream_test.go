@@ -174,7 +174,7 @@ func TestAStreamThatIsNotCompleteIsAnErrorToACarelessClient(t *testing.T) {
 
 		size.Store(1 << 20)
 		chunked, old := rawStream(t, c, protocols[0]), rawStream(t, c, protocols[1]) //nolint:bodyclose // breaks does.
-		adopted := rawStream(t, c, protocols[2]) //nolint:bodyclose // breaks does.
+		adopted := rawStream(t, c, protocols[2])                                     //nolint:bodyclose // breaks does.
 		a.stop()
 		breaks(old)
 		breaks(adopted)
