@@ -23,4 +23,4 @@ See also `TestAnyOtherFileSystemVouchesOnlyUntilItIsMountedAgain`. Both skip the
 **Cost.** None for a commit. A killed member now counts as having lost power if its volume has been mounted again, even after a clean unmount. On file systems other than ext4 and XFS it also does so in a new container, and
 always before Linux 6.8. So does one that 0.7 was running when it was killed. That matters only if the whole store is down and another disk is lost: the store then waits for `recover`.
 
-**What remains.** On macOS the mark still names only the boot. And a file system that drops the record's page after a failed write, yet stays mounted and writable, keeps a valid mark.
+**What remains.** On macOS the mark still names only the boot. And a file system that drops the record's page after a failed write, yet stays mounted and writable, keeps a valid mark. `TestARecordThatAMountedVolumeHasDroppedVouchesForNoLog` shows that.

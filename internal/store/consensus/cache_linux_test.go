@@ -76,3 +76,11 @@ func TestAnyOtherFileSystemVouchesOnlyUntilItIsMountedAgain(t *testing.T) {
 		t.Error("the log is vouched for in another mount")
 	}
 }
+
+// Linux keeps a page whose write has failed only until it needs the memory. The file then reads as it was last synced.
+func TestARecordThatAMountedVolumeHasDroppedVouchesForNoLog(t *testing.T) {
+	dir := t.TempDir()
+	killedAtSix(dir)
+	testkit.Check(raiseLength(dir, 5))
+	testkit.KnownBug(t, "a file system that drops a cached write, and stays mounted, vouches for a log that has lost its end", isVouchedAt(dir, 5))
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -17,7 +18,10 @@ import (
 func (s *store) stopsBeforeLoading(i int) (stop func()) {
 	cfg := s.configs[i]
 	ctx, cancel := context.WithCancel(s.t.Context())
-	cfg.Logger = slog.New(onLine{cfg.Logger.Handler(), "compared logs; starting", func() { <-ctx.Done() }})
+	cfg.Logger = slog.New(onLine{cfg.Logger.Handler(), "starting etcd", func() {
+		<-ctx.Done()
+		runtime.Goexit() // As a kill would. Otherwise it loads etcd before it stops, and may cast a vote.
+	}})
 	m, err := consensus.Start(ctx, cfg)
 	if err != nil {
 		s.t.Fatal(err)

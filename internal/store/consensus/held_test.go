@@ -14,15 +14,19 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// onLine is a log that calls do before each line with this message.
+// onLine is a log that calls do before each line that has this text, as its message or as a value.
 type onLine struct {
 	slog.Handler
-	message string
-	do      func()
+	text string
+	do   func()
 }
 
 func (h onLine) Handle(ctx context.Context, r slog.Record) error {
-	if r.Message == h.message {
+	found := r.Message == h.text
+	for attr := range r.Attrs {
+		found = found || attr.Value.String() == h.text
+	}
+	if found {
 		h.do()
 	}
 	return h.Handler.Handle(ctx, r)
