@@ -100,11 +100,11 @@ func (f *File) deletedBy(ctx context.Context, s *Scratch, d Delete, values map[i
 			return "", "", err
 		}
 	}
-	path, err := s.fetch(ctx, d.URI, d.Bytes)
+	fetched, err := s.fetch(ctx, d.URI, d.Bytes)
 	if err != nil {
 		return "", "", err
 	}
-	stored, err := openStored(path, "stored", columns)
+	stored, err := openStored(fetched.Path, "stored", columns)
 	if err != nil {
 		return "", "", fmt.Errorf("%q: %w", d.URI, err)
 	}

@@ -60,9 +60,11 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, c Commit, upTo int64, tou
 	defer conn.Close()
 	scratch := &Scratch{Dir: dir.Path}
 	for i, uri := range parts {
-		if parts[i], err = scratch.fetch(ctx, uri, -1); err != nil {
+		fetched, err := scratch.fetch(ctx, uri, -1)
+		if err != nil {
 			return 0, err
 		}
+		parts[i] = fetched.Path
 	}
 	// Files' statistics are read by the metadata. Its removes are only of files that no longer count.
 	for _, kind := range []string{"protocol", "metaData", "add"} {

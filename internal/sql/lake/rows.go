@@ -38,8 +38,15 @@ func (s *Scratch) Close() {
 	}
 }
 
+// Copy is a file that has been fetched.
+type Copy struct {
+	Path string
+	// SHA256 is of the bytes that came, since a copy's footer may then be changed.
+	SHA256 string
+}
+
 // fetch copies a Parquet file, which must have a size unless that is negative.
-func (s *Scratch) fetch(ctx context.Context, uri string, size int64) (path string, err error) {
+func (s *Scratch) fetch(ctx context.Context, uri string, size int64) (_ Copy, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("cannot read %q: %w", uri, err)
@@ -47,37 +54,37 @@ func (s *Scratch) fetch(ctx context.Context, uri string, size int64) (path strin
 	}()
 	opened, err := source.Open(ctx, uri)
 	if err != nil {
-		return "", err
+		return Copy{}, err
 	}
 	defer opened.Bytes.Close()
 	if size >= 0 && opened.Size != size {
-		return "", fmt.Errorf("it has %d bytes, and its table's log states %d", opened.Size, size)
+		return Copy{}, fmt.Errorf("it has %d bytes, and its table's log states %d", opened.Size, size)
 	}
 	own, err := os.OpenFile(s.newPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return "", err
+		return Copy{}, err
 	}
 	var from io.Reader = opened.Bytes
 	if s.Progress != nil {
 		from = io.TeeReader(from, s.Progress)
 	}
-	_, err = io.Copy(own, from)
+	sum, err := source.SHA256(io.TeeReader(from, own))
 	if err := errors.Join(err, own.Close()); err != nil {
-		return "", err
+		return Copy{}, err
 	}
-	return own.Name(), parquetfile.CheckPages(ctx, own.Name())
+	return Copy{own.Name(), sum}, parquetfile.CheckPages(ctx, own.Name())
 }
 
-// Select fetches the file and its deletes. It returns a SELECT of its live rows in the table's columns, and where the file itself now is.
+// Select fetches the file and its deletes. It returns a SELECT of its live rows in the table's columns, and the copy of the file itself.
 // That must run in UTC, which is what both formats mean by an instant that was stored with no zone.
-func (f *File) Select(ctx context.Context, s *Scratch) (sql, path string, err error) {
-	if path, err = s.fetch(ctx, f.URI, f.Bytes); err != nil {
-		return "", "", err
+func (f *File) Select(ctx context.Context, s *Scratch) (sql string, fetched Copy, err error) {
+	if fetched, err = s.fetch(ctx, f.URI, f.Bytes); err != nil {
+		return "", Copy{}, err
 	}
-	if sql, err = f.selectFrom(ctx, s, path); err != nil {
-		return "", "", fmt.Errorf("%q: %w", f.URI, err)
+	if sql, err = f.selectFrom(ctx, s, fetched.Path); err != nil {
+		return "", Copy{}, fmt.Errorf("%q: %w", f.URI, err)
 	}
-	return sql, path, nil
+	return sql, fetched, nil
 }
 
 func (f *File) selectFrom(ctx context.Context, s *Scratch, path string) (string, error) {

@@ -3,11 +3,9 @@ package server
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/lake"
-	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
 // isOfLake is true of a file of an Iceberg or Delta table. Its uri is a commit that has it, and its folders are not columns.
@@ -21,19 +19,12 @@ func (e *engine) fetchFromLake(ctx context.Context, r *replica, hash, own string
 	}
 	scratch := &lake.Scratch{Dir: e.dir, Progress: advancing{ctx}}
 	defer scratch.Close()
-	rows, path, err := file.Select(ctx, scratch)
+	rows, fetched, err := file.Select(ctx, scratch)
 	if err != nil {
 		return err
 	}
-	fetched, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	r.Fetched, err = source.SHA256(fetched)
-	if err := errors.Join(err, fetched.Close()); err != nil {
-		return err
-	}
-	return e.rewrite(ctx, r, path, rows, own)
+	r.Fetched = fetched.SHA256
+	return e.rewrite(ctx, r, fetched.Path, rows, own)
 }
 
 // storePatience bounds a load's wait for the store. The load is tried again.
