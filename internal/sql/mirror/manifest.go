@@ -181,9 +181,10 @@ func (p *pass) doubtOfDate(f *file) string {
 	// An explicit run is its caller's word that the manifest's job was the last.
 	mayBeNextJobs := overwritten && was.Bytes == f.Size && (p.occasion != explicit || p.isSuperseded())
 	switch {
-	case isNew && later, p.differs(f) && (sameList || later), // A new list may mean other bytes than the table has.
-		overwritten && f.Placed.After(list.Placed): // A rename keeps the date of a file that was staged earlier.
+	case isNew && later, p.differs(f) && (sameList || later): // A new list may mean other bytes than the table has.
 		return "was written after " + manifestName + ": write that again once the job has ended"
+	case overwritten && f.Placed.After(list.Placed): // A rename keeps the date of a file that was staged earlier.
+		return "was written after " + manifestName + ", or moved, linked or given another mode or owner since: write that again once the job has ended"
 	case mayBeNextJobs && f.Written.Equal(list.Written) && f.Written.Nanosecond() == 0: // S3's dates are whole seconds.
 		return "was overwritten with its size unchanged in the same second as " + manifestName +
 			", so perhaps after it: give its etag there, or write that again a second after its files, or give new files new names"
