@@ -10,4 +10,4 @@
 
 **Test.** `TestAManifestListWithFewerFilesThanItsSnapshotIsRefused`, `TestAFileOfALogThatEndsEarlyIsRefused`, `TestATableGoesBackOnlyIfItsLastCommitHasGone`.
 
-**Cost.** A table whose writer counted too many files in a summary is refused. Summaries are optional, and a list with none is not checked.
+**Cost.** A commit whose writer counted too many files in its summary is refused, [until the next one](a-miscounted-summary-held-a-sound-table.md). Summaries are optional, and a list with none is not checked.

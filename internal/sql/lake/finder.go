@@ -36,7 +36,7 @@ func (f *Finder) logIn(folder string) *keptLog {
 		f.logs = map[string]*keptLog{}
 	}
 	if f.logs[folder] == nil {
-		f.logs[folder] = &keptLog{Reader: Reader{Allowed: anywhere}, idle: time.AfterFunc(keepLog, func() {
+		f.logs[folder] = &keptLog{Reader: Reader{Allowed: anywhere, byHash: true}, idle: time.AfterFunc(keepLog, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			delete(f.logs, folder)

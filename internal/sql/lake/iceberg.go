@@ -18,8 +18,9 @@ import (
 
 // icebergLog keeps each manifest of its snapshot. They never change, so another snapshot costs only those that differ.
 type icebergLog struct {
-	time  timeColumn
-	reach reach
+	time   timeColumn
+	reach  reach
+	byHash bool
 
 	metadata  *icebergMetadata
 	table     *Columns
@@ -59,7 +60,7 @@ func (l *icebergLog) read(ctx context.Context, c Commit, touch func(string)) err
 	if err := l.checkAlone(ctx, c); err != nil {
 		return err
 	}
-	next, err := l.readManifests(ctx)
+	next, err := l.readCurrent(ctx)
 	if err != nil {
 		return err
 	}
@@ -107,13 +108,25 @@ func (l *icebergLog) checkAlone(ctx context.Context, c Commit) error {
 	return nil
 }
 
-// readManifests returns the entries of each of the snapshot's manifests.
-func (l *icebergLog) readManifests(ctx context.Context) (map[string][]*icebergEntry, error) {
-	next := map[string][]*icebergEntry{}
-	path, err := l.metadata.manifestList()
-	if err != nil || path == "" {
-		return next, err
+// readCurrent returns the entries of each of the current snapshot's manifests.
+func (l *icebergLog) readCurrent(ctx context.Context) (map[string][]*icebergEntry, error) {
+	id := l.metadata.SnapshotID
+	if id == nil || *id == noSnapshot {
+		return map[string][]*icebergEntry{}, nil
 	}
+	current, err := l.metadata.snapshot(*id)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := l.readManifests(ctx, current.List, l.manifests)
+	if err != nil || l.byHash {
+		return manifests, err
+	}
+	return manifests, l.checkTotals(ctx, current, manifests)
+}
+
+// readManifests returns the entries of each manifest in a list. It does not read again those that are given.
+func (l *icebergLog) readManifests(ctx context.Context, path string, given map[string][]*icebergEntry) (map[string][]*icebergEntry, error) {
 	text, err := l.readFile(ctx, path)
 	if err != nil {
 		return nil, err
@@ -127,7 +140,7 @@ func (l *icebergLog) readManifests(ctx context.Context) (map[string][]*icebergEn
 	readers.SetLimit(manifestsAtOnce)
 	for i, manifest := range listed {
 		var known bool
-		if entries[i], known = l.manifests[manifest.FilePath()]; known {
+		if entries[i], known = given[manifest.FilePath()]; known {
 			continue
 		}
 		readers.Go(func() (err error) {
@@ -140,13 +153,14 @@ func (l *icebergLog) readManifests(ctx context.Context) (map[string][]*icebergEn
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
+	next := map[string][]*icebergEntry{}
 	for i, manifest := range listed {
 		next[manifest.FilePath()] = entries[i]
 	}
 	if len(next) != len(listed) {
 		return nil, fmt.Errorf("%q lists a manifest twice", path)
 	}
-	return next, l.metadata.checkTotals(next)
+	return next, nil
 }
 
 // onlyIn yields the entries of the manifests that are in one snapshot and not in another.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/apache/iceberg-go"
@@ -29,15 +28,18 @@ type icebergMetadata struct {
 	Ancestors  []struct {
 		Path string `json:"metadata-file"`
 	} `json:"metadata-log"`
-	Snapshots []struct {
-		ID      int64             `json:"snapshot-id"`
-		List    string            `json:"manifest-list"`
-		Key     string            `json:"key-id"`
-		Summary map[string]string `json:"summary"`
-	} `json:"snapshots"`
+	Snapshots []icebergSnapshot `json:"snapshots"`
 
 	// root is where the files below Location are now.
 	root string
+}
+
+type icebergSnapshot struct {
+	ID      int64             `json:"snapshot-id"`
+	Parent  *int64            `json:"parent-snapshot-id"`
+	List    string            `json:"manifest-list"`
+	Key     string            `json:"key-id"`
+	Summary map[string]string `json:"summary"`
 }
 
 // icebergState tells one commit from another. Its file's name does not: a table that is made again may have the same.
@@ -106,44 +108,20 @@ func readMetadata(ctx context.Context, uri string) (*icebergMetadata, error) {
 	return m, nil
 }
 
-// manifestList is empty for a table that has no snapshot.
-func (m *icebergMetadata) manifestList() (string, error) {
-	if m.SnapshotID == nil || *m.SnapshotID == noSnapshot {
-		return "", nil
-	}
+// snapshot returns one whose manifest list can be read.
+func (m *icebergMetadata) snapshot(id int64) (icebergSnapshot, error) {
 	for _, s := range m.Snapshots {
 		switch {
-		case s.ID != *m.SnapshotID:
+		case s.ID != id:
 		case s.Key != "":
-			return "", unsupported("encryption")
+			return s, unsupported("encryption")
 		case s.List == "":
-			return "", unsupported("a snapshot with no manifest list")
+			return s, unsupported("a snapshot with no manifest list")
 		default:
-			return s.List, nil
+			return s, nil
 		}
 	}
-	return "", fmt.Errorf("it lacks its current snapshot, %d", *m.SnapshotID)
-}
-
-// checkTotals finds a manifest list that was cut between two blocks, which Avro does not show.
-// A cut only takes files away, so a summary that counts too few is no sign of one.
-func (m *icebergMetadata) checkTotals(manifests map[string][]*icebergEntry) error {
-	listed := map[string]int{}
-	for _, entries := range manifests {
-		if len(entries) > 0 && entries[0].delete != nil { // A manifest has only one kind.
-			listed["total-delete-files"] += len(entries)
-		} else {
-			listed["total-data-files"] += len(entries)
-		}
-	}
-	for _, s := range m.Snapshots {
-		for _, total := range []string{"total-data-files", "total-delete-files"} {
-			if stated, err := strconv.Atoi(s.Summary[total]); s.ID == *m.SnapshotID && err == nil && stated > listed[total] {
-				return fmt.Errorf("%q may be cut short: it leads to %d files, and its snapshot's %s is %d", s.List, listed[total], total, stated)
-			}
-		}
-	}
-	return nil
+	return icebergSnapshot{}, fmt.Errorf("it lacks its snapshot %d", id)
 }
 
 func (m *icebergMetadata) spec(id int) (icebergSpec, error) {

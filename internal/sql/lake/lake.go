@@ -77,6 +77,9 @@ type Reader struct {
 	// Allowed are the folders, beside the table's own, in which its log may name files. Each is a URI that ends in a slash.
 	Allowed []string
 
+	// byHash says that each file will be held to a hash from `sync`, so that a log which lacks some does no harm.
+	byHash bool
+
 	at  Commit
 	log log
 	// refusal is why there is no log at that commit. To find that again would read every file's line again.
@@ -96,7 +99,7 @@ func (r *Reader) Read(ctx context.Context, c Commit, touch func(name string)) er
 	case c.isDelta():
 		r.log = &deltaLog{time: timeColumn{r.Time, r.Unit}, reach: within}
 	default:
-		r.log = &icebergLog{time: timeColumn{r.Time, r.Unit}, reach: within}
+		r.log = &icebergLog{time: timeColumn{r.Time, r.Unit}, reach: within, byHash: r.byHash}
 	}
 	r.at, r.refusal = c, nil
 	err := func() (err error) {
