@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -135,6 +136,46 @@ func TestAChainOfAnyLengthNeedsLittleStack(t *testing.T) {
 	}
 }
 
+func TestALongChainIsNotTracedWhileItsWholeTableIsSound(t *testing.T) {
+	defer func(was int) { longTrace = was }(longTrace)
+	longTrace = 50
+	first := Ref{Table: "t", Name: "s0_0", ID: 1}
+	for name, test := range map[string]struct {
+		then func(*world)
+		safe bool
+	}{
+		"sound":           {func(*world) {}, true},
+		"its end is lost": {func(w *world) { w.put("t", []string{"s100_0"}, w.fresh("t", "lost", external)) }, false},
+		"its end is lost in another table": {func(w *world) {
+			w.commit(false, placement.TableDelta{Name: "t", Remove: []string{"s100_0"}}, placement.TableDelta{Name: "u", Put: []placement.Segment{w.fresh("u", "lost", external)}})
+		}, false},
+	} {
+		w := newWorld(t)
+		chains["compactions"](w, 1000)
+		test.then(w)
+		scales := w.scales()
+		e, _ := scales.Find(0, first)
+		if safe := scales.Weakest(e).Safe(); safe != test.safe || safe && scales.traced > 100 {
+			t.Errorf("%s: safe is %t, after %d successors were traced", name, safe, scales.traced)
+		}
+	}
+}
+
+func TestALongChainIsNotTracedBesideAGrowingSegment(t *testing.T) {
+	defer func(was int) { longTrace = was }(longTrace)
+	longTrace = 50
+	w := newWorld(t)
+	chains["compactions"](w, 1000)
+	stream := w.fresh("t", "stream", 1)
+	stream.Growing = true
+	w.put("t", nil, stream)
+	scales := w.scales()
+	if e, _ := scales.Find(0, Ref{Table: "t", Name: "s0_0", ID: 1}); !scales.Weakest(e).Safe() {
+		t.Fatal("the first copy is needed")
+	}
+	testkit.KnownBug(t, "beside a growing segment, each round traces a whole chain, and millions of entries take longer than its answers last", scales.traced > 100)
+}
+
 func TestADeadServersCopyOfAnOftenRefreshedNameGivesWayToHeirs(t *testing.T) {
 	w := newWorld(t)
 	w.put("t", nil, w.fresh("t", "s", 0))
@@ -157,6 +198,9 @@ func TestADeadServersCopyOfAnOftenRefreshedNameGivesWayToHeirs(t *testing.T) {
 func BenchmarkChains(b *testing.B) {
 	for shape, chain := range chains {
 		for _, entries := range []int{2000, 20_000, 200_000} {
+			if shape == "two contents in turn" && entries > 20_000 { // Each such change passes over its segment's entries, so to make them takes minutes.
+				continue
+			}
 			b.Run(fmt.Sprint(shape, "/entries=", entries), func(b *testing.B) {
 				w := newWorld(b)
 				chain(w, entries)

@@ -177,8 +177,10 @@ func (w *world) someProgress() Evidence {
 func gist(v Verdict) string { return fmt.Sprint(v.Reach, v.Safe() && v.Growing != Ref{}) }
 
 func TestScalesSayWhatPlainTracingSays(t *testing.T) {
+	defer func(was int) { longTrace = was }(longTrace)
 	reaches := map[Reach]bool{}
 	randomLedgers(t, func(t *testing.T, w *world, random *rand.Rand) {
+		longTrace = []int{-100, 0, 1 << 14}[random.IntN(3)]
 		fast, plain := NewScales(w.head, w.someProgress()), newPlainScales(w.head, w.someProgress())
 		for _, i := range random.Perm(len(plain.all)) { // What is known already depends on the order.
 			e := plain.all[i]
