@@ -65,7 +65,7 @@ If the round outlasted the new grace period, the server unloaded a leased copy. 
   since to let the sequencer go first only moved the wait to the links. A lock for each server is the next thing to try. Attempts that time out after their loads were ordered also waste perhaps a quarter of those.
 - **A calm change took 77 ms** on separate machines. By the leader's means, servers took 23 ms to confirm, an append 16 and applying it 2.5, and a change also waits for the append before its own. Those means take in the import. We did not measure the rest, or what these fixes gain there.
 - **It took 513 ms while routers restarted.** Writers wait 0.5 s for a router whose session has closed, since it may be dialling again, and five stopped each second. That is by reading. A router that has stopped answering could say so first. It bears on the third promise, and was not tried.
-- A revision still reads the whole ledger, and then rests four times as long. Under a burst without end, entries may come faster than they go.
+- A revision still reads the whole ledger, and then rests four times as long. Under a burst without end, entries may come faster than they go. [They did](long-chains.md).
 - An election under load still has most servers compared, and a leader that is only busy can still lose the lead.
 - Members use more memory under load. We did not measure one of 20 million segments again, and it was already at its target of 2 GiB.
 - **A member of 2.2 million segments passed the manual's 2 GiB.** A tester ran one member, a router and six stubs on four shared cores, with 300 writers that each sent 20 puts at a time for 60 s. Its resident memory peaked at 2.22 GiB, for 19,379 changes.
