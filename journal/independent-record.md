@@ -125,7 +125,7 @@ The checks for E to H are unchanged. One old plant made the checker crash on the
 
 **More on E.** In the first 2 s after a router's start, 11 to 13% of the crowds' queries took over 18 requests. After 10 s, 2 to 3% did, and with no restart under 0.5%.
 We first suspected the new wait behind a query's own pieces, but that needs 32 at one server, and the first query had about 10. Side by side for 90 s, at a load average of about 50, 98b68503 and the build from before these fixes had 4% and 2%, and neither failed a query.
-That one pair is too few to compare them. The [known issue](../docs/known-issues.md) of kinds that stay cut is close, but does not name a restart.
+That one pair is too few to compare them. The [known issue](../README.md#known-issues) of kinds that stay cut is close, but does not name a restart.
 
 ### The changed checks, read again
 

@@ -1,7 +1,7 @@
 # Where the manual disagreed with itself
 
 A model that had not written the code listed every promise of a98e576's manual, and found 26 places where two pages disagreed. Each was settled by
-making the vaguer page say what the exact one says. Where the stronger statement is the promise and the product falls short, the promise stays, and the gap is a [known issue](../docs/known-issues.md).
+making the vaguer page say what the exact one says. Where the stronger statement is the promise and the product falls short, the promise stays, and the gap is a [known issue](../README.md#known-issues).
 
 | Subject | Settled as |
 | --- | --- |
