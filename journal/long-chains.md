@@ -63,6 +63,9 @@ On real processes, with one member:
 
 Those runs were before sound tables went untraced.
 
+At first the rest was short only after a revision that had edits. At a load average over 200, two runs then ended with ages of 156 and 73 s, though in the second, servers unloaded in time.
+A revision had probably found only old answers from servers, and rested four times its long wall time. Now the rest is also short while an allowed unload is still on record. One run under a like load ended at 48 s and 2,180 MiB.
+
 ## Is it as safe?
 
 The earlier tracing is the model in `plain_trace_test.go`. Verdicts and heirs must equal its own on random ledgers.

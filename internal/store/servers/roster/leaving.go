@@ -33,18 +33,26 @@ func (r *Roster) ledgerLoop(ctx context.Context, l *lead) {
 		}
 		began := time.Now()
 		edits := r.revise(l)
-		rest = restAfter(time.Since(began), len(edits), r.cfg.Grace)
+		rest = restAfter(time.Since(began), len(edits) > 0 || r.awaitsUnloads(l), r.cfg.Grace)
 		if err := l.commitEdits(ctx, edits); err != nil {
 			r.retry(ctx, "revising the ledger of copies", err)
 		}
 	}
 }
 
+// awaitsUnloads reports whether some unload has been allowed whose entry is still on record. A revision
+// may find nothing to end only because the servers' answers are from before those unloads.
+func (r *Roster) awaitsUnloads(l *lead) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(l.freed) > 0
+}
+
 // restAfter returns how long the next revision waits. Entries pile up meanwhile, and make that one longer.
 // So a rest that grew with them would feed on itself, and it is short while there are any to end.
-func restAfter(took time.Duration, edits int, grace time.Duration) time.Duration {
+func restAfter(took time.Duration, ending bool, grace time.Duration) time.Duration {
 	rest := reviseRest * took
-	if edits > 0 {
+	if ending {
 		rest = min(rest, grace/restsAGrace)
 	}
 	return max(gatherNews, rest)

@@ -12,14 +12,14 @@ func TestRevisionsKeepUpWithSteadyWriters(t *testing.T) {
 	for range 20 {
 		entries := int(life.Seconds() * aSecond)
 		took := time.Duration(entries) * anEntry
-		if life = grace + 2*(took+restAfter(took, entries, grace)); life > 2*grace {
+		if life = grace + 2*(took+restAfter(took, true, grace)); life > 2*grace {
 			t.Fatalf("an entry lasts %v", life)
 		}
 	}
 }
 
 func TestARevisionThatFindsNothingToDoTakesAFifthOfACoreAtMost(t *testing.T) {
-	if rest := restAfter(5*time.Second, 0, 30*time.Second); rest < 20*time.Second {
+	if rest := restAfter(5*time.Second, false, 30*time.Second); rest < 20*time.Second {
 		t.Errorf("a revision of 5 s rests %v", rest)
 	}
 }
