@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,4 +97,23 @@ func TestADeltaTablesFilesAreRefusedWithoutItsLogIfTheyShowASign(t *testing.T) {
 	folder.remove(vector)
 	_, err := p.try(t.Context())
 	testkit.KnownBug(t, "files that a Delta table wrote with no sign, or adopted, are read as a plain folder", err == nil)
+}
+
+func TestARunOfSyncIsNoWordOnAnOverwriteOnceALaterManifestHasCome(t *testing.T) {
+	p, folder := newWatcher(t)
+	p.occasion = explicit
+	testkit.Check(parquet.WriteFile(folder.URI(part(0)), make([]struct{ M int }, 10)))
+	folder.list(part(0), part(1))
+	for _, name := range []string{part(0), part(1), manifestName} {
+		testkit.Check(os.Chtimes(folder.URI(name), time.Time{}, time.Unix(5, 0)))
+	}
+	reread := folder.walks + 2 // The walk that follows the reading of the manifest.
+	folder.after = func(walk int, seen []source.Entry) []source.Entry {
+		if walk == reread {
+			seen[slices.IndexFunc(seen, func(e source.Entry) bool { return e.Name == manifestName })].Stamp = "of a later job"
+		}
+		return seen
+	}
+	p.wantHeld(t, "kept changing")
+	p.want(t, 20)
 }
