@@ -12,4 +12,4 @@ To cut each report to its own server's date, or to take the latest date of all, 
 
 **Tests.** `TestALaggardStandsInForNoCopyWhileTheLeadersDateIsBehind`, `TestALeadersDateThatIsAheadHoldsUpNoCommit`, `TestAnUnlistedCopyIsKeptForALaggardWhileTheLeadersDateIsBehind`, `TestOneServersWrongDateIsNotTakenForThePresent`.
 
-**Cost.** Eight bytes more in each heartbeat, and a sort of the servers' dates four times a second. The leader's date still counts while no server has given one, as when all are of 0.7. A far date that is already on record stays.
+**Cost.** Eight bytes more in each heartbeat, and a sort of the servers' dates four times a second. The leader's date still counts while no server has given one, or half are of 0.7. A far date that is already on record stays.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
 // Date returns the present by the servers' clocks, which are what a growing replica's progress goes by. This member's own
@@ -28,18 +29,24 @@ func (l *link) noteDate(m holdings.Message) {
 }
 
 // agreeOnDate takes the median of the servers' dates, so that a few wrong ones change nothing. This member's breaks a tie.
+// It also counts for each server of 0.7, which gives none. Otherwise the first server to be upgraded would decide alone.
 func (r *Roster) agreeOnDate() {
+	own := time.Now().UnixNano() - int64(bootclock.Now())
 	var dates []int64
 	for _, s := range r.servers {
-		if s.link != nil && s.link.dateAtBoot.Load() != 0 {
+		switch {
+		case s.link == nil:
+		case s.link.dateAtBoot.Load() != 0:
 			dates = append(dates, s.link.dateAtBoot.Load())
+		case s.link.peer.Format < upgrade.Format8:
+			dates = append(dates, own)
 		}
 	}
 	if len(dates) == 0 {
 		return
 	}
 	if len(dates)%2 == 0 {
-		dates = append(dates, time.Now().UnixNano()-int64(bootclock.Now()))
+		dates = append(dates, own)
 	}
 	slices.Sort(dates)
 	r.dateAtBoot.Store(dates[len(dates)/2])
