@@ -137,6 +137,7 @@ func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta, 
 		r.segmentChanged(table, &old, now)
 		if now == &none {
 			r.lead.noteReleased(table, &old)
+			r.lead.noteEnded(t.Name, &old)
 		} else if old.URI != now.URI || old.DataDigest != now.DataDigest {
 			r.describedAnew(table, &old, now)
 		}
