@@ -5,26 +5,49 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
-// lookPause keeps the word well within the 3 s for which the store takes it.
-const lookPause = 500 * time.Millisecond
+const (
+	// lookPause keeps the word well within wordLife, the time for which the store takes it.
+	lookPause = 500 * time.Millisecond
+	wordLife  = 3 * holdings.BeatEvery
+)
 
 // look gives up the copies whose files have gone or changed. It reads only those that something has written to.
 func (e *engine) look(ctx context.Context) {
-	began, whole := bootclock.Now(), true
+	began := bootclock.Now()
 	defer e.sweeper.enter()()
+	var trouble error
 	for id := range e.held.Range {
-		r := e.replica(id.(uint64))
-		if r != nil && e.verify(ctx, e.checkFiles, r) != nil && e.replica(r.ID) != nil {
-			whole = false // Nothing is known of that copy, and it still counts.
+		if r := e.replica(id.(uint64)); r != nil {
+			if err := e.verify(ctx, e.checkFiles, r); err != nil && e.replica(r.ID) != nil {
+				trouble = err // Nothing is known of that copy, and it still counts.
+			}
 		}
 	}
-	if whole {
+	if trouble == nil {
 		e.lookedAt.Store(int64(began))
+		if took := bootclock.Now().Sub(began); took > wordLife {
+			trouble = fmt.Errorf("a look at them took %v", took)
+		}
+	}
+	if ctx.Err() == nil {
+		e.noteLook(trouble)
+	}
+}
+
+// noteLook logs when the server stops or starts to vouch. The store's refusals name only a segment that has no confirmed copy.
+func (e *engine) noteLook(trouble error) {
+	switch was := e.lookFailed.Swap(trouble != nil); {
+	case trouble != nil && !was:
+		e.logger.Warn("cannot vouch for this server's files, so unloads and drains that count on them wait", "error", trouble)
+	case trouble == nil && was:
+		e.logger.Info("vouching for this server's files again")
 	}
 }
 

@@ -125,6 +125,8 @@ type engine struct {
 	held      sync.Map     // From id to *replica.
 	unloading sync.Mutex   // Keeps an audit or a look from describing a copy that has just gone.
 	lookedAt  atomic.Int64 // A bootclock.Instant: see [engine.look].
+	// lookFailed says that the last look gave the store no word that it can use.
+	lookFailed atomic.Bool
 
 	columns     *scan.Cache[decoding]
 	formulas    *scan.Cache[decoding]
