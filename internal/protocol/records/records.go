@@ -45,18 +45,35 @@ func (r Range) Stem() string {
 	return fmt.Sprintf("%d-%d-to-%d-of-%s", r.Partition, r.From, r.To, r.Log)
 }
 
-var (
-	sealedName = regexp.MustCompile(`^(\d+)-(\d+)-to-(\d+)(?:-of-([0-9a-f]{16}(?:r\d+)?))?-[0-9a-f]{16}\.parquet$`)
-	growingURI = regexp.MustCompile(`^kafka:[^/#]+/(\d+)/(\d+)\?([^#]*)$`)
-)
+var growingURI = regexp.MustCompile(`^kafka:[^/#]+/(\d+)/(\d+)\?([^#]*)$`)
+
+// checksumDigits end a sealed file's name.
+const checksumDigits = 16
 
 // OfSealed reads a sealed segment's name. It returns false for one that `ingest` did not write.
+// The store may call it for each segment of a table while writers wait, so it allocates nothing.
 func OfSealed(name string) (Range, bool) {
-	m := sealedName.FindStringSubmatch(name)
-	if m == nil {
+	name, isParquet := strings.CutSuffix(name, ".parquet")
+	last := len(name) - checksumDigits - 1
+	if !isParquet || last < 0 || name[last] != '-' || !isHex(name[last+1:]) {
 		return Range{}, false
 	}
-	return rangeOf(Log(m[4]), m[1], m[2], m[3])
+	offsets, log, namesLog := strings.Cut(name[:last], "-of-")
+	digits, rewinds, rewound := strings.Cut(log, "r")
+	if namesLog && (len(digits) != logDigits || !isHex(digits) || rewound && !isDecimal(rewinds)) {
+		return Range{}, false
+	}
+	partition, offsets, _ := strings.Cut(offsets, "-")
+	from, to, _ := strings.Cut(offsets, "-to-")
+	return rangeOf(Log(log), partition, from, to)
+}
+
+func isDecimal(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+}
+
+func isHex(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return (r < '0' || r > '9') && (r < 'a' || r > 'f') })
 }
 
 // OfGrowing reads a growing segment's uri. It returns false for one that is no topic's.
@@ -74,7 +91,11 @@ func OfGrowing(uri string) (Range, bool) {
 }
 
 func rangeOf(log Log, partition, from, to string) (Range, bool) {
-	r := Range{Log: log}
-	_, err := fmt.Sscanf(partition+" "+from+" "+to, "%d %d %d", &r.Partition, &r.From, &r.To)
-	return r, err == nil
+	if !isDecimal(partition) || !isDecimal(from) || !isDecimal(to) {
+		return Range{}, false
+	}
+	number, badPartition := strconv.ParseInt(partition, 10, 32)
+	first, badFrom := strconv.ParseInt(from, 10, 64)
+	end, badTo := strconv.ParseInt(to, 10, 64)
+	return Range{log, int32(number), first, end}, badPartition == nil && badFrom == nil && badTo == nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/records"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // A topic's segment says which records it has. So no version may bring one beside another that has any of the same,
@@ -38,21 +39,74 @@ func (s stretch) compare(other stretch) int {
 
 func (d *Draft) checkOffsets(head *placement.Snapshot) error {
 	for _, t := range d.tables {
-		came, gone := t.stretches(head)
-		if len(came) == 0 {
-			continue
-		}
-		// A seal only divides a range, so it need not read the table.
-		if slices.ContainsFunc(came, func(s stretch) bool { return !s.isWithinOneOf(gone) }) {
-			for _, name := range hybrid.ReadWhole(head, t.name) {
-				came = append(came, d.otherStretches(head, name, t)...)
-			}
-		}
-		if err := d.checkApart(came); err != nil {
+		if err := cmp.Or(d.checkApart(d.atStakeIn(head, t)), d.checkApart(d.joinedBy(head, t))); err != nil {
 			return d.blame(t.op, refusal.Invalid, err)
 		}
 	}
 	return nil
+}
+
+// atStakeIn returns the stretches that come to a table and to its other half, and those that they may meet.
+func (d *Draft) atStakeIn(head *placement.Snapshot, t *table) []stretch {
+	came, gone := t.stretches(head)
+	if len(came) == 0 {
+		return nil
+	}
+	halves := hybrid.ReadWhole(head, t.name)
+	for _, name := range halves {
+		if other := d.byName[name]; other != nil && other != t {
+			brought, taken := other.stretches(head)
+			came = append(came, brought...)
+			if len(halves) == 2 { // Of more, some two are never read together, and may share offsets.
+				gone = append(gone, taken...)
+			}
+		}
+	}
+	// A seal or a handover brings only offsets that were listed once, so it need not read the table.
+	slices.SortFunc(gone, stretch.compare)
+	if !slices.ContainsFunc(came, func(s stretch) bool { return !s.isWithinOneOf(gone) }) {
+		return came
+	}
+	return d.withNeighbours(head, came, halves...)
+}
+
+// joinedBy does the same for two tables that become the halves of t. All of the history counts as coming.
+func (d *Draft) joinedBy(head *placement.Snapshot, t *table) []stretch {
+	if plan.HandoverOf(t.settings) != plan.BySegments || !hybrid.Joins(t.base.Settings(), t.settings) {
+		return nil
+	}
+	history, live, _ := plan.HalvesOf(t.settings)
+	came := d.staying(head, history, func(stretch) bool { return true })
+	for i := range came {
+		came[i].comes = true
+	}
+	for _, name := range [...]string{history, live} {
+		if half := d.byName[name]; half != nil {
+			brought, _ := half.stretches(head)
+			came = append(came, brought...)
+		}
+	}
+	return d.withNeighbours(head, came, live)
+}
+
+// withNeighbours adds those that stay in some tables, and that lie between the first and the last offset that come to their partition.
+func (d *Draft) withNeighbours(head *placement.Snapshot, came []stretch, tables ...string) []stretch {
+	if len(came) == 0 {
+		return nil
+	}
+	reach := map[int32]records.Range{}
+	for _, s := range came {
+		if r, found := reach[s.Partition]; found {
+			s.From, s.To = min(s.From, r.From), max(s.To, r.To)
+		}
+		reach[s.Partition] = s.Range
+	}
+	isNear := func(s stretch) bool { return s.From < reach[s.Partition].To && reach[s.Partition].From < s.To }
+	all := came
+	for _, name := range tables {
+		all = append(all, d.staying(head, name, isNear)...)
+	}
+	return all
 }
 
 // stretches returns those that the change brings to a table, and those that it takes.
@@ -86,34 +140,46 @@ func (s *slot) staysAsItIs() bool {
 	return s.existed && s.exists && s.before.Growing == s.now.Growing && (!s.now.Growing || s.before.URI == s.now.URI)
 }
 
-// isWithinOneOf takes a file that does not name its log for one of the segment that it was sealed from.
-func (s stretch) isWithinOneOf(others []stretch) bool {
-	return slices.ContainsFunc(others, func(other stretch) bool {
-		return (s.Log == other.Log || s.Log == "") && s.Partition == other.Partition && other.From <= s.From && s.To <= other.To
+// isWithinOneOf looks only at the last of some sorted stretches that starts no later. A file that does not name its log
+// counts as one of the segment that it was sealed from.
+func (s stretch) isWithinOneOf(sorted []stretch) bool {
+	next, _ := slices.BinarySearchFunc(sorted, s, func(other, s stretch) int {
+		return cmp.Or(cmp.Compare(other.Partition, s.Partition), cmp.Compare(other.From, s.From), -1)
 	})
+	if next == 0 {
+		return false
+	}
+	other := sorted[next-1]
+	return (s.Log == other.Log || s.Log == "") && s.Partition == other.Partition && s.To <= other.To
 }
 
-// otherStretches returns all that a table has after the change, but for those that come to the one being checked.
-func (d *Draft) otherStretches(head *placement.Snapshot, name string, checked *table) (all []stretch) {
+// staying returns the wanted stretches that a table has both before the change and after it.
+func (d *Draft) staying(head *placement.Snapshot, name string, wanted func(stretch) bool) (found []stretch) {
 	t, shown := d.byName[name], head.Table(name)
-	after := shown
-	if t != nil && t != checked {
-		all, _ = t.stretches(head)
+	stays := func(placement.Segment) bool { return true }
+	switch {
+	case t == nil:
+	case t.switches:
+		after := head.Switched(name)
+		stays = func(s placement.Segment) bool { return after.Has(&s) }
+	case t.dropped:
+		return nil
+	default:
+		stays = func(s placement.Segment) bool { return t.slots[s.Name] == nil || t.slots[s.Name].staysAsItIs() }
 	}
-	if t != nil && t.switches {
-		after = head.Switched(name)
-	} else if t != nil && t.dropped {
-		return all
-	}
-	for s := range after.All() {
-		if t != nil && (t.switches && !shown.Has(&s) || !t.switches && t.slots[s.Name] != nil && !t.slots[s.Name].staysAsItIs()) {
-			continue
+	shown.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		for i := range b.IDs {
+			s := placement.Segment{Name: b.Name(i)} // A sealed segment's name is much cheaper to read than the rest.
+			if b.Growing(i) {
+				s = b.Segment(i)
+			}
+			if at, ofTopic := stretchOf(name, &s, false); ofTopic && wanted(at) && stays(b.Segment(i)) {
+				found = append(found, at)
+			}
 		}
-		if at, ofTopic := stretchOf(name, &s, false); ofTopic {
-			all = append(all, at)
-		}
-	}
-	return all
+		return true
+	})
+	return found
 }
 
 // checkApart refuses a stretch that comes, if it meets another.
