@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/placement"
@@ -50,6 +51,10 @@ func (p *Planner) Expire(now time.Time, force bool) {
 	for snapshot := range p.snapshot.Tables() {
 		t := p.tables[snapshot.Name()]
 		if t.Retention == 0 {
+			continue
+		}
+		if t.now.Settings()[hybrid.SettingAsideOf] != "" {
+			t.expiry = expiry{held: "retention skips a side table, which may have the only copy of a late row; drop it once you have looked"}
 			continue
 		}
 		t.expiry = expiry{cutoff: retention.Cutoff(t.now, t.Retention, now), segments: map[placement.SegmentID]bool{}}

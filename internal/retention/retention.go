@@ -5,6 +5,7 @@ package retention
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -16,10 +17,10 @@ const Earliest int64 = 315_532_800_000
 // EndedBy reports whether s is known to end by the cutoff.
 func EndedBy(s *placement.Segment, cutoff int64) bool { return Earliest < s.End && s.End <= cutoff }
 
-// IsExempt reports whether a table is the live half of a hybrid one, and so may have the only copy of a late row.
-// Only an earlier release can have given it a period.
+// IsExempt reports whether a table is the live half of a hybrid one, or a side table, and so may have the only copy of a late row.
+// Only an earlier release can have given a live half a period.
 func IsExempt(snapshot *placement.Snapshot, table string) bool {
-	return len(snapshot.TablesSetTo(plan.SettingLiveTable, table)) > 0
+	return len(snapshot.TablesSetTo(plan.SettingLiveTable, table)) > 0 || snapshot.Table(table).Settings()[hybrid.SettingAsideOf] != ""
 }
 
 // Cutoff runs a period back from a table's newest data, and not from the clock. Data

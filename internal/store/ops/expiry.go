@@ -24,7 +24,7 @@ func (d *Draft) checkExpiries(head *placement.Snapshot) error {
 			case !retention.EndedBy(&s.before, cutoff):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is not past its table's retention", s.before.Name))
 			case retention.IsExempt(head, name):
-				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is in the live half of a hybrid table, and may have rows that the history lacks", s.before.Name))
+				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is in the live half of a hybrid table, or in a side table, and may have rows that the history lacks", s.before.Name))
 			case young.Has(&s.before): // Not Changed, or a balancer would send it again at once.
 				return d.blame(s.op, refusal.NeedsForce, fmt.Errorf("segment %q, or one that ends in the same hour, has not been listed for its table's whole retention period: "+
 					"wait, or confirm the date with `tidemark date set`", s.before.Name))
