@@ -2,8 +2,10 @@ package hybrid
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -32,7 +34,21 @@ func (s Step) checkHandover() error {
 			}
 		}
 		return nil
-	})
+	}, func() error { return s.checkNotSwapped(liveGone, historyCame) })
+}
+
+// checkNotSwapped refuses to hand over a live row of a swapped time. Answers warn of such a row only while it is live.
+func (s Step) checkNotSwapped(liveGone, historyCame []placement.Segment) error {
+	if s.Declares || s.Restores {
+		return nil
+	}
+	swapped := ParseSwapped(s.history().after.Settings()[SettingSwapped])
+	meets := func(segment placement.Segment) bool { return swapped.Meet(&segment) }
+	if i := slices.IndexFunc(liveGone, meets); i >= 0 && slices.ContainsFunc(historyCame, meets) {
+		return fmt.Errorf("segment %q of %q meets a time that was swapped into %q, so a row that both have would count twice with no warning: "+
+			"swap that time again; or, if the history lacks those rows, take their time out of its setting %s", liveGone[i].Name, s.live().name, s.history().name, SettingSwapped)
+	}
+	return nil
 }
 
 // checkApart refuses to read both halves whole if they share a time, as a batch and its stream do.

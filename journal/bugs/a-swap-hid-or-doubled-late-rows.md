@@ -10,4 +10,4 @@
 
 **Test.** `TestASwapSaysWhatIsInItsWay`, `TestASwapAsksWhatEachStreamHasAndALaterRowMarksTheAnswers`, `TestASealedLiveRowOfASwappedTimeMarksTheAnswers`.
 
-**Cost.** A late row that the history lacks gets the warning too. On such a table, the first statement to read each new piece of a stream runs one more small query on it.
+**Cost.** A late row that the history lacks gets the warning too. On such a table, the first statement to read each new piece of a stream runs one more small query on it. On a busy machine, with a stream of 10,000 rows a second, a count every 250 ms took a median of 87 ms in place of 24. Counts in a row kept their median of 4 ms, and their 95th percentile went from 14 ms to 28.

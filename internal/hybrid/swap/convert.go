@@ -24,6 +24,10 @@ type Conversion struct {
 
 // Change reads the store, and returns the change that converts the table, or says what is in its way.
 func (c Conversion) Change(ctx context.Context, store *client.Store) (*Draft, error) {
+	return afresh(ctx, store, c.draft)
+}
+
+func (c Conversion) draft(ctx context.Context, store *client.Store) (*Draft, error) {
 	d, err := c.begin(ctx, store)
 	if err != nil {
 		return nil, err
@@ -53,7 +57,9 @@ func (c Conversion) Change(ctx context.Context, store *client.Store) (*Draft, er
 	if err := d.live.checkNotSynced(); err != nil && len(live) > 0 {
 		return nil, err
 	}
-	d.checkStreams(ctx, true) // See checkTimeless.
+	if err := d.checkStreams(ctx, true); err != nil { // See checkTimeless.
+		return nil, err
+	}
 	if err := d.obstacles("If a segment shares no row with the other half"); err != nil {
 		return nil, err
 	}

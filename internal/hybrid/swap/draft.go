@@ -138,27 +138,31 @@ func (d *Draft) settingsOf(name string) (_ map[string]string, exists bool) {
 	return d.cluster.Tables[i].Settings, true
 }
 
-// read takes an export's lines, in which a replica that is only loading is not switched off.
-func (d *Draft) read(ctx context.Context, name string) (table, error) {
+func (d *Draft) read(ctx context.Context, name string) (_ table, err error) {
 	settings, exists := d.settingsOf(name)
 	t := table{name: name, settings: settings}
-	if !exists {
-		return t, nil
+	if exists {
+		t.segments, err = d.segmentsAt(ctx, name, &d.version)
 	}
-	lines, err := d.store.TableExport(ctx, name, &d.version)
+	return t, err
+}
+
+// segmentsAt takes an export's lines, in which a replica that is only loading is not switched off.
+func (d *Draft) segmentsAt(ctx context.Context, table string, version *uint64) (segments []client.Segment, _ error) {
+	lines, err := d.store.TableExport(ctx, table, version)
 	if err != nil {
-		return t, err
+		return nil, err
 	}
 	defer lines.Close()
 	for line, err := range lines.All() {
 		if err != nil {
-			return t, err
+			return nil, err
 		}
 		if !line.Whole {
-			t.segments = append(t.segments, line.Segment)
+			segments = append(segments, line.Segment)
 		}
 	}
-	return t, nil
+	return segments, nil
 }
 
 func (d *Draft) add(ops ...client.Op) { d.Change.Ops = append(d.Change.Ops, ops...) }

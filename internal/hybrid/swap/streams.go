@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/hybrid"
 )
 
@@ -32,10 +33,13 @@ const (
 	// askTimeout leaves a server time to catch up with its stream.
 	askTimeout  = 15 * time.Second
 	askedAtOnce = 16
+	// mostReads keeps a refusal from being put off for good by a stream that is committed during each wait.
+	mostReads = 10
 )
 
 // checkStreams notes each growing segment that has a row of its period, or of which no server can say.
-func (d *Draft) checkStreams(ctx context.Context, timelessApart bool) {
+// Its only error is that the draft is out of date, or that the store cannot say.
+func (d *Draft) checkStreams(ctx context.Context, timelessApart bool) error {
 	counts, failures := make([]hybrid.Count, len(d.streams)), make([]error, len(d.streams))
 	var asking errgroup.Group
 	asking.SetLimit(askedAtOnce)
@@ -46,14 +50,50 @@ func (d *Draft) checkStreams(ctx context.Context, timelessApart bool) {
 		})
 	}
 	_ = asking.Wait() // Each failure is an obstacle.
+	var unknown []client.Segment
 	for i, s := range d.streams {
 		switch {
 		case failures[i] != nil:
+			unknown = append(unknown, s.Segment)
 			d.block(s.Segment, "is growing, and no server can say whether it has rows %v (%v)", s.period, failures[i])
 		case *counts[i].Rows > 0:
 			d.block(s.Segment, "has been growing, and has %d rows %v: commit its stream up to its end", *counts[i].Rows, s.period)
 		case counts[i].Timeless > 0 && !timelessApart:
 			d.block(s.Segment, "has been growing, and has %d rows with no time: commit its stream up to its end", counts[i].Timeless)
+		}
+	}
+	return d.checkStillListed(ctx, unknown)
+}
+
+// errOutOfDate says that a growing segment was committed or moved between the read of the store and the question to its servers.
+var errOutOfDate = errors.New("a writer keeps committing or moving the growing segments before their servers can be asked")
+
+// checkStillListed returns that error unless the store's head has each of some segments as the draft's version did.
+func (d *Draft) checkStillListed(ctx context.Context, segments []client.Segment) error {
+	heads := map[string][]client.Segment{}
+	for _, s := range segments {
+		if _, read := heads[s.Table]; !read {
+			now, err := d.segmentsAt(ctx, s.Table, nil)
+			if err != nil {
+				return err
+			}
+			heads[s.Table] = slices.DeleteFunc(now, func(s client.Segment) bool { return !s.Growing })
+		}
+		if !slices.ContainsFunc(heads[s.Table], func(now client.Segment) bool {
+			return now.Name == s.Name && now.URI == s.URI && now.Content == s.Content && slices.Equal(now.Replicas, s.Replicas)
+		}) {
+			return errOutOfDate
+		}
+	}
+	return nil
+}
+
+// afresh works a change out again if it is out of date.
+func afresh(ctx context.Context, store *client.Store, change func(context.Context, *client.Store) (*Draft, error)) (*Draft, error) {
+	for try := 1; ; try++ {
+		d, err := change(ctx, store)
+		if !errors.Is(err, errOutOfDate) || try == mostReads || !backoff.Sleep(ctx, pauses.Pause(try)) {
+			return d, err
 		}
 	}
 }

@@ -33,6 +33,10 @@ type Swap struct {
 
 // Change reads the store, and returns the change that makes the swap, or says what is in its way.
 func (s Swap) Change(ctx context.Context, store *client.Store) (*Draft, error) {
+	return afresh(ctx, store, s.draft)
+}
+
+func (s Swap) draft(ctx context.Context, store *client.Store) (*Draft, error) {
 	if s.Period.Start >= s.Period.End {
 		return nil, errors.New("the period must start before it ends")
 	}
@@ -52,7 +56,9 @@ func (s Swap) Change(ctx context.Context, store *client.Store) (*Draft, error) {
 	}
 	live, old := d.take(d.live, s.Period), d.take(d.history, s.Period)
 	d.checkTimesOf(live, built)
-	d.checkStreams(ctx, false)
+	if err := d.checkStreams(ctx, false); err != nil {
+		return nil, err
+	}
 	if err := d.obstacles("If a segment of the live half shares no row with the new history"); err != nil {
 		return nil, err
 	}

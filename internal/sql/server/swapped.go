@@ -136,20 +136,33 @@ func (e *engine) caughtUp(ctx context.Context, asked *hybrid.CountRequest) (*rep
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
 	for {
-		held := false
+		var held *replica
 		for r := range e.growingReplicas {
 			if r.Table != asked.Table || r.Name != asked.Segment || r.URI != asked.URI || r.Content != asked.Content || e.stateOf(r.ID) == client.Released {
 				continue
 			}
-			if held = true; r.readAt >= now {
+			if held = r; r.wholeUntil() >= now {
 				return r, nil
 			}
 		}
-		if !held {
+		if held == nil {
 			return nil, errors.New("it does not hold that segment")
 		}
 		if !backoff.Sleep(ctx, pollEvery/4) {
-			return nil, errors.New("it has not reached the end of the stream")
+			why := "it has not reached the end of the stream"
+			for _, t := range held.troubles() {
+				why += "; " + t.String()
+			}
+			return nil, errors.New(why)
 		}
 	}
+}
+
+// wholeUntil is the last time at which a growing replica is known to have had all of its stream.
+// A topic's readAt would pass a bad record, an open transaction and a new partition. A file's progress would wait for its producer.
+func (r *replica) wholeUntil() int64 {
+	if r.topic != nil && !r.topic.next.Closed {
+		return r.progress
+	}
+	return r.readAt
 }
