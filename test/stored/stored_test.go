@@ -38,9 +38,17 @@ func eachArchive(t *testing.T, folder string, test func(t *testing.T, archive st
 	}
 }
 
-// same leaves out of a comparison what no build stores: which replica answers, and whether a server has heard of a commit, or doubts one after a crash.
+// same leaves out of a comparison what no build stores: which replica answers, and whether a server has heard of a commit.
+// A crash may put a released copy in doubt. It may end no doubt.
 func same(want facts) cmp.Option {
-	return cmp.Options{fromAnyReplica(want.Holdings), cmpopts.IgnoreFields(client.Holding{}, "Committed", "InDoubt")}
+	withoutNewDoubt := func(h client.Holding) client.Holding {
+		wasDoubted := func(was client.Holding) bool { return was.ID == h.ID && was.InDoubt }
+		if h.State == client.Released && !slices.ContainsFunc(slices.Concat(want.Holdings...), wasDoubted) {
+			h.InDoubt = false
+		}
+		return h
+	}
+	return cmp.Options{fromAnyReplica(want.Holdings), cmpopts.AcyclicTransformer("withoutNewDoubt", withoutNewDoubt), cmpopts.IgnoreFields(client.Holding{}, "Committed")}
 }
 
 // derived is what builds work out from the facts, and earlier ones did not.
