@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// The settings that this package reads.
+// The settings of `sync` that others read too.
 const (
 	// SettingSource holds the folder.
 	SettingSource = "x_sync_source"
@@ -19,6 +19,10 @@ const (
 	SettingPending = "x_sync_pending"
 	// SettingLease holds a [Lease], in one of a watcher's tables. So the others cost nothing while they are idle.
 	SettingLease = "x_sync_lease"
+	// SettingReplicas is what a pass last set replicas to. While the two differ, replicas is an operator's.
+	SettingReplicas = "x_sync_replicas"
+	// SettingBounds is the same for bounds, except that --bounds overrules an operator.
+	SettingBounds = "x_sync_bounds"
 )
 
 // State is why a table may not be equal to its source.
@@ -102,12 +106,23 @@ type Mark struct {
 	AppendOnly bool `json:"append_only,omitempty"`
 	// Vetted says that a pass has found the table's files to be no table format's. The last release did not look for every sign.
 	Vetted bool `json:"vetted,omitempty"`
+	// Doubted says that another writer has changed the table's files since a pass worked out its columns.
+	Doubted bool `json:"doubted,omitempty"`
 	// Lease is the watcher's when it wrote the mark, if the table has a watcher. Later ones are in the table Keeper.
 	Lease  Lease  `json:"lease,omitzero"`
 	Keeper string `json:"keeper,omitempty"`
 }
 
 func (m Mark) String() string { return encode(m) }
+
+// Doubt is the trouble of a table that is [Mark.Doubted], and has no other.
+var Doubt = Trouble{State: Behind, Why: "an import or a revert has changed its files, and its columns may not suit them: run `tidemark-sql sync`"}
+
+// WithDoubt returns the mark of a table whose files another writer has changed.
+func (m Mark) WithDoubt() Mark {
+	m.Doubted, m.Trouble = true, cmp.Or(m.Trouble, Doubt)
+	return m.Fitted()
+}
 
 // MarkIn returns the zero value for a table that has none.
 func MarkIn(settings map[string]string) (m Mark) {

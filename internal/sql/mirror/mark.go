@@ -3,6 +3,7 @@ package mirror
 // Each pass leaves its table's mark true: in the version that publishes its files, or else in one of its own.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -30,7 +31,10 @@ func (p *pass) nextMark(trouble synced.Trouble, edition string) synced.Mark {
 	if p.occasion != explicit {
 		next.AppendOnly = next.AppendOnly || p.cfg.AppendOnly.Has(p.name) // Or `up` would undo a watcher's mark at each look.
 	} else if p.cfg.Unwatch {
-		next = synced.Mark{Vetted: next.Vetted}
+		next = synced.Mark{Vetted: next.Vetted, Doubted: next.Doubted}
+	}
+	if next.Doubted { // A look at a plain folder compares its files, and not its columns.
+		trouble = cmp.Or(trouble, synced.Doubt)
 	}
 	next.Edition, next.Trouble = edition, p.nextTrouble(trouble, now)
 	if next != p.mark && signs {
@@ -39,9 +43,11 @@ func (p *pass) nextMark(trouble synced.Trouble, edition string) synced.Mark {
 	return next.Fitted()
 }
 
-// finalMark is that of a table which equals the pass's files.
+// finalMark is that of a table which equals the pass's files, and has their columns.
 func (p *pass) finalMark() string {
-	next := p.nextMark(p.left, p.list.edition)
+	sure := *p
+	sure.mark.Doubted = false
+	next := sure.nextMark(p.left, p.list.edition)
 	next.Vetted = true
 	return next.String()
 }

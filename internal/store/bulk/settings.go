@@ -171,7 +171,7 @@ func suited(head *placement.Snapshot, settings placement.Attrs) placement.Attrs 
 // the file's settings. One that exists keeps its own, and learns of the file's partition schemes.
 func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (edits [][]byte) {
 	for _, name := range sortedKeys(tables) {
-		if e := im.effects[name]; e != nil && e.taken != nowhere {
+		if e := im.effects[name]; e != nil && (e.taken != nowhere || e.given != nowhere) {
 			if mark := doubtColumns(head.Table(name).Settings()); mark != nil {
 				edits = append(edits, encode(setting(name, mark)))
 			}

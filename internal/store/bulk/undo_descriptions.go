@@ -15,6 +15,9 @@ import (
 func isOfColumns(key string) bool { return strings.HasPrefix(key, "x_sql") }
 
 func describesData(key string) bool {
+	if key == synced.SettingReplicas || key == synced.SettingBounds {
+		return false // Each goes back with the setting that it copies, or that would pass for an operator's.
+	}
 	return isOfColumns(key) || strings.HasPrefix(key, "x_sync_") || strings.HasPrefix(key, "x_kafka_")
 }
 
@@ -40,13 +43,12 @@ func (u *undoer) misdescribes(head *placement.Snapshot) bool {
 	return false
 }
 
-// doubtColumns returns the edit that marks a synced table which loses files and keeps its columns, or nil if none is needed.
-// A file that has gone may have widened a column, as from numbers to text. Only a pass can tell.
+// doubtColumns returns the edit that marks a synced table whose files change while its columns stay, or nil if none is needed.
+// A file may have widened a column, as from numbers to text. Only a pass can tell.
 func doubtColumns(settings placement.Attrs) map[string]string {
 	mark := synced.MarkIn(settings)
-	if settings[synced.SettingSource] == "" || mark.State != "" {
+	if settings[synced.SettingSource] == "" || mark.Doubted {
 		return nil
 	}
-	mark.Trouble = synced.Trouble{State: synced.Behind, Why: "an import or a revert has taken files away, and the columns may still have their types: run `tidemark-sql sync`"}
-	return map[string]string{synced.SettingMark: mark.String()}
+	return map[string]string{synced.SettingMark: mark.WithDoubt().String()}
 }

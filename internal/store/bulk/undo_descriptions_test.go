@@ -48,6 +48,12 @@ func TestARevertKeepsTheSettingsThatLaterDataIsReadBy(t *testing.T) {
 			later:    []client.Op{second},
 			want:     settings{"x_kafka_topic": "clicks", "x_sql1_00": "new"}, kept: true,
 		},
+		"the replicas that a pass chose": {
+			before:   []client.Op{first, set(settings{"replicas": "2", synced.SettingReplicas: "2"})},
+			reverted: []client.Op{second, set(settings{"replicas": "1", synced.SettingReplicas: "1"})},
+			later:    []client.Op{third},
+			want:     settings{"replicas": "2", synced.SettingReplicas: "2"},
+		},
 		"the end of a pass": {
 			before:   []client.Op{first, set(settings{synced.SettingSource: "folder", synced.SettingPending: "loading"})},
 			reverted: []client.Op{second, set(settings{synced.SettingPending: ""})},
@@ -93,6 +99,49 @@ func TestASyncedTableThatLosesAFileAndKeepsItsColumnsIsMarked(t *testing.T) {
 			m.expectRows(t, "1", "3")
 			if _, head := m.History.Head(); synced.MarkIn(head.Table("t").Settings()).State != synced.Behind {
 				t.Errorf("the settings are %v", head.Table("t").Settings())
+			}
+		})
+	}
+}
+
+func TestASyncedTableIsDoubtedWheneverItsColumnsMayNotSuitItsFiles(t *testing.T) {
+	drop := func(name string) client.Op {
+		return client.Op{Op: client.OpDrop, Segment: client.Segment{Table: "t", Name: name}}
+	}
+	passed := func(base string) client.Op { return setting("t", map[string]string{"x_sync_base": base}) }
+	revert := func(m *rowModel, version uint64) {
+		testkit.Must(m.Revert(t.Context(), client.Revert{From: version, To: version, OtherRows: true}))
+	}
+	for name, c := range map[string]struct {
+		undo    func(m *rowModel, day3 uint64)
+		doubted bool
+	}{
+		"a revert of the last load": {undo: revert},
+		"a revert before another load": {undo: func(m *rowModel, day3 uint64) {
+			m.apply(putOn("x", "t", "day-4", "4"), passed("4"))
+			revert(m, day3)
+		}},
+		"a revert of the last of two files that were as wide": {doubted: true, undo: func(m *rowModel, day3 uint64) {
+			m.apply(drop("day-2"), passed("4"))
+			revert(m, day3)
+		}},
+		"a revert of a table that is behind already": {doubted: true, undo: func(m *rowModel, day3 uint64) {
+			behind := synced.Mark{Trouble: synced.Trouble{State: synced.Behind, Why: "a file has gone"}}
+			m.apply(putOn("x", "t", "day-4", "4"), setting("t", map[string]string{"x_sql1_00": "wider", synced.SettingMark: behind.String()}))
+			revert(m, day3)
+		}},
+		"an import that only brings a file": {doubted: true, undo: func(m *rowModel, _ uint64) {
+			testkit.Check(m.run(t, `{"table":"t","segment":"day-4","content":"4","replicas":["x"]}`, client.ImportOptions{}))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newRowModel(t.TempDir())
+			m.apply(putOn("x", "t", "day-1", "1"), putOn("x", "t", "day-2", "2"), setting("t", map[string]string{synced.SettingSource: "folder", "x_sql1_00": "text"}))
+			m.apply(putOn("x", "t", "day-3", "3"), passed("3"))
+			c.undo(m, m.History.Extent().Head)
+			_, head := m.History.Head()
+			if mark := synced.MarkIn(head.Table("t").Settings()); mark.Doubted != c.doubted || (mark.State == synced.Behind) != c.doubted {
+				t.Errorf("the mark is %v", mark)
 			}
 		})
 	}
