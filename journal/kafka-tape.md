@@ -36,6 +36,22 @@ No real broker is at hand. The tests' broker plays three things from Kafka's sou
 - `fetchOffsetForTimestamp` refuses the latest offset while a new leader's high watermark lags. A fetch has no such check.
 - A throttled fetch gets no topics and no error.
 
+## After an unclean election
+
+A tester ran a broker whose logs can be cut, and found three faults. Each is in `bugs/`.
+
+A second `ingest` that had read less noticed no election, and sealed the new log over the replaced records.
+
+| Option | Why it lost or won |
+| --- | --- |
+| The first `ingest` adds them later, as it fills a gap | Their offsets are sealed under the same log by then, so the store refuses them. Nothing would record that they have been added. |
+| **A sealer commits as soon as Kafka says that the logs part** | The successor's epoch stops every other reader, so the operator's word is needed. Servers load that successor with no rows. |
+
+That is the first option above, for the one loss that some readers cannot see. Its faults do not apply: queries go on, and a longer tape is replayed into the successor.
+
+A place that has gone back keeps the epoch that Kafka named, so a second election shows. Its gap says how far the old log was read, and a reader passes those records if their leader returns.
+The new leader's epoch in the place would have shown that return too. But a clean election would then look unclean, if that epoch had no record.
+
 ## Cost
 
 - `TMPDIR` holds each unsealed record twice. The second copy is as Kafka stored it, so often compressed.
@@ -47,4 +63,4 @@ No real broker is at hand. The tests' broker plays three things from Kafka's sou
 
 - A tape ends with its process. A sealer still saves its rows when it meets a loss, but a new `ingest` does not look for that file.
 - A gap is remembered only until the partition's next one, and not for a partition that a new topic lacks.
-- After two unclean elections, Kafka may name a later parting than the true one. Finding that needs every epoch of what is sealed.
+- After two unclean elections, Kafka may name a later parting than the true one. Finding that needs every epoch of what is sealed. For the same reason, only the last epoch of a log that was left is known again when it returns.

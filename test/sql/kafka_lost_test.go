@@ -15,14 +15,7 @@ import (
 
 func TestADeletedTopicsRowsAreSealedAndOutlastARestartOfTheirServer(t *testing.T) {
 	t.Parallel()
-	in := &ingested{t: t, topic: kafkatest.Start(t, 1), partitions: 1, sealed: t.TempDir()}
-	in.cluster = start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 2, ServerFlags: []string{"--kafka", in.topic.Brokers()}})
-	in.produce("")
-	in.ingest("--seal-age=1h")
-	in.expect("SELECT count(*)::VARCHAR FROM clicks", "1")
-	in.produce(`,"page":"/new"`) // Its column shows that `ingest` has read it.
-	in.expect("SELECT count(page)::VARCHAR FROM clicks", "1")
-
+	in, _ := startWithTwoRowsRead(t)
 	testkit.Check(in.topic.DeleteTopic(kafkatest.Topic))
 	in.awaitMark("x_kafka_skip_lost")
 	in.set("x_kafka_skip_lost", "true")

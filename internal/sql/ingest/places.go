@@ -163,7 +163,9 @@ func (in *Ingester) goOn(ctx context.Context, l *layout, s survey, was kafka.Pla
 			if p.Gap = l.narrow(tape, onward(p)); p.Gap.From.Epoch == 0 {
 				p.Gap = kafka.Gap{}
 			}
-			p.Position, p.Rewinds = kafka.Position{Offset: max(back, start)}, p.Rewinds+1
+			if p.Position, p.Rewinds = back, p.Rewinds+1; back.Offset <= start {
+				p.Position = kafka.Position{Offset: start} // Kafka has no record before it, so no epoch either.
+			}
 			return p, nil
 		}
 	}
@@ -175,17 +177,17 @@ func (in *Ingester) goOn(ctx context.Context, l *layout, s survey, was kafka.Pla
 }
 
 // parting returns where the partition's records begin to be others than those before a place, if they do.
-func (in *Ingester) parting(ctx context.Context, s survey, p kafka.Place) (offset int64, parted bool, _ error) {
+func (in *Ingester) parting(ctx context.Context, s survey, p kafka.Place) (_ kafka.Position, parted bool, _ error) {
 	_, err := in.Kafka.Fetch(ctx, p)
 	if at, is := errors.AsType[kafka.Parted](err); is {
-		return at.Offset, true, nil
+		return at.Position, true, nil
 	}
 	if errors.Is(err, kafka.ErrLost) { // With no epoch, all that shows is a partition that ends too soon.
 		if end, unknown := in.Kafka.End(ctx, s.topic, p.Partition); unknown == nil && end < p.Offset {
-			return end, true, nil
+			return kafka.Position{Offset: end}, true, nil
 		}
 	}
-	return 0, false, err
+	return kafka.Position{}, false, err
 }
 
 // writable returns what the last release's servers and ingesters can read of a place, for as long as they may run.

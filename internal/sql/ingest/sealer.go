@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/stream"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/synced"
 )
 
@@ -159,7 +160,11 @@ func (s *sealer) read(ctx context.Context) (pause time.Duration, due bool) {
 	if pause = readEvery; said.trouble != nil {
 		pause = retryEvery
 	}
-	// No successor could be loaded while fetches fail, or from an offset that only the tape has.
+	// An ingester that has read less would notice no election, and seal the new log over these records. The successor's epoch stops it.
+	if errors.As(err, new(kafka.Parted)) && s.format >= upgrade.Format8 {
+		return pause, next > s.segment.Offset
+	}
+	// No successor could be loaded while other fetches fail, or from an offset that only the tape has.
 	if err != nil || next == s.segment.Offset || next < fetched.Start {
 		return pause, false
 	}

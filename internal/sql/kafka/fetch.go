@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -38,7 +39,8 @@ type Fetched struct {
 var ErrLost = errors.New("Kafka no longer has its records") //nolint:staticcheck // It is a name.
 
 // Parted is an [ErrLost] for which the partition has other records from an earlier offset on, or will have.
-type Parted struct{ Offset int64 }
+// Its position is in the partition's present log.
+type Parted struct{ Position }
 
 func (p Parted) Error() string {
 	return fmt.Sprintf("%v: an unclean election has replaced those from offset %d on", ErrLost, p.Offset)
@@ -73,7 +75,8 @@ func (c *Client) Fetch(ctx context.Context, p Place) (f Fetched, err error) {
 			return f, ctx.Err()
 		}
 	}
-	if err := c.decode(p.Partition, p.Position, &f); err != nil {
+	f.Span = Span{From: p.Position, left: p.left()}
+	if err := c.decode(p.Partition, &f); err != nil {
 		return f, fmt.Errorf("%s: %w", p.Where(), err)
 	}
 	return f, nil
@@ -109,13 +112,13 @@ func (c *Client) ask(ctx context.Context, p Place, f *Fetched) (err error) {
 	return kerr.ErrorForCode(f.reply.ErrorCode)
 }
 
-// decode reads the reply from a position on.
-func (c *Client) decode(partition int32, from Position, f *Fetched) error {
+// decode reads the reply from where its span begins.
+func (c *Client) decode(partition int32, f *Fetched) error {
 	if len(f.reply.Topics) != 1 || len(f.reply.Topics[0].Partitions) != 1 {
 		return errOddReply
 	}
 	reply := &f.reply.Topics[0].Partitions[0]
-	options := kgo.ProcessFetchPartitionOpts{Offset: from.Offset, IsolationLevel: kgo.ReadCommitted(), Partition: partition}
+	options := kgo.ProcessFetchPartitionOpts{Offset: f.From.Offset, IsolationLevel: kgo.ReadCommitted(), Partition: partition}
 	got, next := kgo.ProcessFetchPartition(options, reply, c.decompressor, nil)
 	switch {
 	case errors.Is(got.Err, kerr.OffsetOutOfRange):
@@ -123,13 +126,15 @@ func (c *Client) decode(partition int32, from Position, f *Fetched) error {
 	case got.Err != nil:
 		return got.Err
 	case reply.DivergingEpoch.EndOffset >= 0:
-		return Parted{min(reply.DivergingEpoch.EndOffset, from.Offset)}
+		return f.partedFrom(Position{reply.DivergingEpoch.EndOffset, epochOf(reply.DivergingEpoch.Epoch)})
 	case got.LastStableOffset < 0: // Or the reader would take itself to be at the end.
 		return kerr.OffsetNotAvailable
 	}
-	f.Span, f.Records = Span{From: from, To: next}, got.Records
+	f.To, f.Records = next, got.Records
 	f.Start, f.Stable, f.End = got.LogStartOffset, got.LastStableOffset, got.HighWatermark
-	return c.readBatches(reply.RecordBatches, f)
+	err := c.readBatches(reply.RecordBatches, f)
+	f.Records = slices.DeleteFunc(f.Records, func(r *kgo.Record) bool { return f.repeats(r.Offset) })
+	return err
 }
 
 // Bytes returns the broker's reply, for [Client.Replay].
@@ -141,12 +146,12 @@ func (f Fetched) Bytes() []byte {
 
 // Replay reads the reply to an earlier fetch again, and returns a part of its span with the records of that.
 func (c *Client) Replay(reply []byte, partition int32, whole Span, from, to int64) (Fetched, error) {
-	f := Fetched{reply: &kmsg.FetchResponse{Version: fetchByID}}
+	f := Fetched{Span: Span{From: whole.From, left: whole.left}, reply: &kmsg.FetchResponse{Version: fetchByID}}
 	if err := f.reply.ReadFrom(reply); err != nil {
 		return Fetched{}, err
 	}
 	// A reader that began later would miss the marker that ends an aborted transaction, and take the producer's next for more of it.
-	if err := c.decode(partition, whole.From, &f); err != nil {
+	if err := c.decode(partition, &f); err != nil {
 		return Fetched{}, err
 	}
 	part := Span{From: f.At(from), To: min(f.To, to), terms: f.terms}

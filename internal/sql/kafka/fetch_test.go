@@ -33,7 +33,7 @@ func TestAReaderStopsWhereAnUncleanElectionHasPartedTheLogs(t *testing.T) {
 
 	topic.ElectUncleanly(1)
 	topic.Produce(0, `{}`, `{}`)
-	if _, err := topic.NewClient().Fetch(t.Context(), place); !errors.Is(err, kafka.Parted{Offset: 1}) || !errors.Is(err, kafka.ErrLost) {
+	if _, err := topic.NewClient().Fetch(t.Context(), place); !errors.Is(err, kafka.Parted{Position: kafka.Position{Offset: 1, Epoch: place.Epoch}}) || !errors.Is(err, kafka.ErrLost) {
 		t.Errorf("from %+v it reads on, with %v", place.Position, err)
 	}
 	later := testkit.Must(topic.NewClient().Fetch(t.Context(), topic.Start()))

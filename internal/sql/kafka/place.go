@@ -32,6 +32,14 @@ type Place struct {
 // Log is what its offset is of.
 func (p Place) Log() records.Log { return records.LogOf(p.ID.String(), p.Rewinds) }
 
+// left returns how far the table had read when it last went back, or the zero value. A later election can bring those records again.
+func (p Place) left() Position {
+	if p.Rewinds == 0 || p.Gap.Log != records.LogOf(p.ID.String(), p.Rewinds-1) {
+		return Position{}
+	}
+	return p.Gap.From
+}
+
 // Rule says how a topic's records become rows. Readers of one place thus agree on its rows, whenever they read it.
 type Rule struct {
 	Topic string

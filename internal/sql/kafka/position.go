@@ -30,6 +30,22 @@ type Span struct {
 	To int64
 	// terms has the first offset and the epoch of each batch whose epoch is not that of the one before.
 	terms []Position
+	// left is that of the place that was fetched: see [Place.left].
+	left Position
+}
+
+// repeats reports whether the table had read the record at an offset before it went back. One offset and one epoch name one record.
+func (s Span) repeats(offset int64) bool {
+	return offset < s.left.Offset && s.At(offset+1).Epoch == s.left.Epoch
+}
+
+// partedFrom takes the end of the last epoch that the leader shares with the reader, and says where its unread records begin.
+func (s Span) partedFrom(end Position) Parted {
+	read := s.From.Offset
+	if end.Epoch == s.left.Epoch {
+		read = s.left.Offset
+	}
+	return Parted{Position{min(end.Offset, read), end.Epoch}}
 }
 
 // At returns the position of one of its offsets, or of To.

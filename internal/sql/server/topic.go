@@ -75,6 +75,9 @@ func (e *engine) followTopic(ctx context.Context, r *replica) error {
 		old := r
 		if r, err = e.pollTopic(ctx, old); err != nil && old.topic.next != place {
 			r, err = e.pollAgain(ctx, old, err)
+		} else if errors.As(err, new(kafka.Parted)) {
+			// Kafka has replaced all of its rows. It loads with none and no progress, so that the records before it can be sealed.
+			r.readAt, r.stall, err = time.Now().UnixMilli(), err, nil
 		}
 		e.sweeper.discard(old.pieces, r.pieces)
 		client.LoadAdvanced(ctx)
