@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -30,6 +31,8 @@ type ingested struct {
 	cluster *cluster.Cluster
 	sealed  string
 	env     []string
+	// program, if set, is that of the next ingest, in place of the cluster's.
+	program string
 	// log reads that of the latest ingest.
 	log func() string
 
@@ -44,7 +47,7 @@ func (in *ingested) ingest(flags ...string) (kill func()) {
 	log := testkit.Must(os.Create(filepath.Join(in.t.TempDir(), "log")))
 	defer log.Close()
 	in.log = func() string { return string(testkit.Must(os.ReadFile(log.Name()))) }
-	cmd := exec.Command(in.cluster.Binary(), "ingest", "--dir", in.cluster.Dir(), "--kafka", in.topic.Brokers()+"/clicks", "--seal-to", in.sealed, "--seal-age=700ms", "--seal-size=2KiB")
+	cmd := exec.Command(cmp.Or(in.program, in.cluster.Binary()), "ingest", "--dir", in.cluster.Dir(), "--kafka", in.topic.Brokers()+"/clicks", "--seal-to", in.sealed, "--seal-age=700ms", "--seal-size=2KiB")
 	cmd.Args = append(cmd.Args, flags...)
 	cmd.Stderr, cmd.Env = log, slices.Concat(os.Environ(), in.env, []string{"TMPDIR=" + in.t.TempDir()})
 	testkit.Check(cmd.Start())
