@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -45,8 +46,16 @@ func TestSkippingEndsAStallThatOnlyServersHave(t *testing.T) {
 	in.topic.ElectUncleanly(1)
 	in.produce("")
 	in.ingest("--seal-age=1h")
+	stalled := func() bool {
+		return strings.Contains(strings.Join(in.ask("SELECT count(*) FROM clicks").Warnings, " "), "unclean election")
+	}
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if !stalled() {
+			return errors.New("no server has noticed the election")
+		}
+		return nil
+	})
 	in.set("x_kafka_skip_lost", "true")
 	time.Sleep(3 * time.Second)
-	warnings := strings.Join(in.ask("SELECT count(*) FROM clicks").Warnings, " ")
-	testkit.KnownBug(t, "servers that alone had read replaced records stall until the next seal", strings.Contains(warnings, "unclean election"))
+	testkit.KnownBug(t, "servers that alone had read replaced records stall until the next seal", stalled())
 }
