@@ -46,6 +46,9 @@ func Run(t *testing.T, cfg Config, scenario func(t *testing.T, w *World)) {
 	if !*showLogs {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
+	if cfg.Descriptors > 0 {
+		testkit.Check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: cfg.Descriptors, Max: cfg.Descriptors}))
+	}
 	neverDone = nil
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)))

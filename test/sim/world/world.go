@@ -31,6 +31,8 @@ type Config struct {
 	Lease      time.Duration // Default: the product's.
 	LeaseBytes int64         // Likewise.
 	LogKeep    uint64        // Default: the product's.
+	// Descriptors limits the files that the whole simulation may open. Default: the machine's limit.
+	Descriptors uint64
 }
 
 // World is a cluster and its model. Its methods are safe for concurrent use.
