@@ -50,9 +50,9 @@ func MarkLogged(dir, scratch string) (stall func()) {
 }
 
 // AsIfKilled leaves a stopped member's mark as it was while the member ran.
-func AsIfKilled(dir string) { testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark(dir))) }
+func AsIfKilled(dir string) { testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark())) }
 
 // AsIfPowerWasLost is [AsIfKilled] in an earlier boot.
 func AsIfPowerWasLost(dir string) {
-	testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark(dir)+"-earlier"))
+	testkit.Check(writeMark(filepath.Join(dir, etcdDir), runningMark()+"-earlier"))
 }

@@ -64,10 +64,10 @@ func TestNoComparisonStartsWithoutAnEntryThatWasApplied(t *testing.T) {
 }
 
 func TestALogIsVouchedForOnlyIfNoLossOfPowerCanHideItsEnd(t *testing.T) {
-	dir := t.TempDir()
-	if cacheID(dir) == "" {
-		t.Fatal("this system's cache has no id")
+	if bootID() == "" {
+		t.Fatal("this system's boot has no id")
 	}
+	dir := t.TempDir()
 	run := func(vouched bool, last uint64) *measuredLog {
 		log := testkit.Must(openMeasuredLog(dir, vouched))
 		t.Cleanup(func() { log.file.Close() })
@@ -103,7 +103,7 @@ func TestALogIsVouchedForOnlyIfNoLossOfPowerCanHideItsEnd(t *testing.T) {
 
 	run(true, 7)
 	expect("killed in its next run", 7, true)
-	if mark := readMark(dir); mark != runningMark(dir) {
+	if mark := readMark(dir); mark != runningMark() {
 		t.Errorf("a loss of power would leave the mark %q", mark)
 	}
 	testkit.Check(writeMark(dir, "boot of yesterday"))

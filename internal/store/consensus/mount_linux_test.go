@@ -60,21 +60,57 @@ func TestAVolumeThatWasDetachedByForceVouchesForNoLog(t *testing.T) {
 	if length, _, _ := recordedLength(dir); isVouchedAt(dir, length) {
 		t.Errorf("a log that has lost its end is vouched for, by a record of %d", length)
 	}
+	testkit.Check(testkit.Must(openMeasuredLog(dir, false)).file.Close())
+	if isVouchedAt(dir, 6) {
+		t.Error("a start that never caught up has made the log vouched for")
+	}
+	killedAtSix(dir)
+	if !isVouchedAt(dir, 6) {
+		t.Error("a member that has caught up since is still doubted")
+	}
 }
 
-func TestAnyOtherFileSystemVouchesOnlyUntilItIsMountedAgain(t *testing.T) {
+func TestAKilledMemberIsVouchedForInANewContainerOnAnyFileSystem(t *testing.T) {
 	run := ownMounts(t)
-	dir, again := t.TempDir(), t.TempDir()
-	t.Cleanup(func() { _, _ = unix.Unmount(again, 0), unix.Unmount(dir, 0) })
+	dir, container := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { _, _ = unix.Unmount(container, 0), unix.Unmount(dir, 0) })
 	run("mount", "-t", "tmpfs", "tmpfs", dir)
 	killedAtSix(dir)
-	if named := cacheID(dir) != ""; isVouchedAt(dir, 6) != named {
-		t.Errorf("its cache is %q, and vouched is %v", cacheID(dir), !named)
+	run("mount", "--bind", dir, container)
+	if !isVouchedAt(container, 6) {
+		t.Error("a kill passes for a loss of power")
 	}
-	run("mount", "--bind", dir, again)
-	if isVouchedAt(again, 6) {
-		t.Error("the log is vouched for in another mount")
+}
+
+func TestThisReleaseAndTheLastVouchForEachOthersKilledMembers(t *testing.T) {
+	dir := t.TempDir()
+	killedAtSix(dir)
+	if mark, want := readMark(dir), "boot "+bootID(); mark != want {
+		t.Errorf("the mark is %q, and release 0.7 takes only %q", mark, want)
 	}
+	testkit.Check(writeText(filepath.Join(dir, mountFile), "yesterday 1"))
+	if !isVouchedAt(dir, 6) {
+		t.Error("a member that was rolled back in an earlier boot, and killed in this one, is doubted")
+	}
+	testkit.Check(os.Remove(filepath.Join(dir, mountFile)))
+	if !isVouchedAt(dir, 6) {
+		t.Error("a member that only release 0.7 has run is doubted")
+	}
+}
+
+// A tmpfs stands for every file system whose mountings have no names.
+func TestAnyOtherFileSystemThatWasDetachedByForceVouchesForNoLog(t *testing.T) {
+	run := ownMounts(t)
+	dir, detached := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { _ = unix.Unmount(dir, 0) })
+	run("mount", "-t", "tmpfs", "tmpfs", dir)
+	killedAtSix(dir)
+	testkit.Check(os.CopyFS(detached, os.DirFS(dir)))
+	testkit.Check(raiseLength(detached, 5))
+	run("umount", dir)
+	run("mount", "-t", "tmpfs", "tmpfs", dir)
+	testkit.Check(os.CopyFS(dir, os.DirFS(detached)))
+	testkit.KnownBug(t, "a volume that is neither ext4 nor XFS, and was detached by force, vouches for a log that has lost its end", isVouchedAt(dir, 5))
 }
 
 // Linux keeps a page whose write has failed only until it needs the memory. The file then reads as it was last synced.
