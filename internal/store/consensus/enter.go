@@ -38,7 +38,7 @@ func (f *folder) decideToEnter(epoch uint64, how founding, seed *seedRecord) err
 	return f.update(func(r *record) {
 		r.Epoch, r.Founder, r.Seed = epoch, false, seed
 		r.Founding, r.Aside, r.HeldBackBy = how, last, nil
-		// An epoch begins with the members in the flags of the one that holds its seed.
+		// An epoch begins with the members in the flags of the one that holds its seed, if the other founders agree.
 		r.Format, r.Seats = enteringFormat, nil
 	})
 }

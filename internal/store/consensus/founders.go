@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,23 @@ func (o *Offline) SetFounders(names []string) error {
 		o.Founders = slices.Compact(slices.Sorted(slices.Values(append([]string{o.Name}, names...))))
 	}
 	return nil
+}
+
+// membersOnFollowing returns the members with which this one follows another into its epoch. It knew those in known until now.
+//
+// Its flags may be older than what it knows, but so may the other's. So before the epoch has a leader it takes no list
+// on the other's word alone, and [otherFounders] names any difference that is left.
+func (c *Config) membersOnFollowing(followed report, known map[string]Address) map[string]Address {
+	if followed.Leader == "" && !maps.Equal(followed.Peers, peerURLs(known)) {
+		return c.addresses()
+	}
+	members := map[string]Address{c.Name: known[c.Name]}
+	for name, peerURL := range followed.Peers {
+		if name != c.Name {
+			members[name] = Address{cmp.Or(followed.URLs[name], known[name].URL), peerURL}.on(c.Network)
+		}
+	}
+	return members
 }
 
 // otherFounders says why a member must not found, if its members are not those of the one that holds the seed.
