@@ -224,7 +224,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write checkpoints or trim the log, so the store will fill up."
+          summary: "{{ $labels.instance }} cannot write checkpoints to its disk or trim the log, so the store may fill up."
           action: Its log has the cause. Check the free space in its --dir.
 
       - alert: TidemarkConnectionsTurnedAway

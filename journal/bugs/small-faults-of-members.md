@@ -14,3 +14,5 @@
 
 **Not fixed.** By reading, a member that is being removed and has the one longest log may be the only one that the others hear after a comparison, while one that has applied the removal refuses it.
 The store would then not start until that member is stopped. Nobody has made it happen.
+
+**A later correction.** Saving a checkpoint from memory at first hid the broken disk: `TestEveryAlertFiresOnARealFault` failed, since `TidemarkCheckpointsFailing` stayed quiet. A scratch file that cannot be written counts as a failure again.

@@ -221,6 +221,7 @@ func (k *Keeper) checkpoint(ctx context.Context, save func(context.Context, loge
 	}
 	if err != nil { // That costs memory for a while. An untrimmed log would fill etcd.
 		k.cfg.Logger.Warn("cannot write a scratch file, so the checkpoint is saved from memory", "cause", err)
+		k.metrics.tendFailures.Inc() // Nothing else alerts on that disk.
 		content = snapshot
 		if size, err = snapshot.WriteTo(io.Discard); err != nil {
 			return head, 0, err
