@@ -87,7 +87,6 @@ func TestACopyWhoseUnloadMayBeRunningIsNeverConfirmed(t *testing.T) {
 
 		// The engine takes unloads again. The copy is kept until another has been loaded.
 		r.engine.http = engineAt(t, e.URL).http
-		e.Lose(fmt.Sprint(r.spareID(segment(1, "a"))))
 		e.FailLoads(true)
 		if err := r.load(t.Context(), 1, "a"); err == nil || e.Held()["1"] != "a" {
 			t.Fatalf("a load with no source gave %v, and left %v", err, e.Held())
@@ -120,7 +119,7 @@ func TestACopyThatReturnsToTheListingIsHeldAgainWithoutItsSource(t *testing.T) {
 		e, dir := enginetest.Start(t, "s1"), t.TempDir()
 		r := start(t, e, dir)
 		must(t, r.load(t.Context(), 1, "a"))
-		e.FailLoads(true)
+		e.LoseSource()
 		e.Lose("1")
 		if restarts {
 			r = r.restart(t, e, dir)

@@ -37,6 +37,7 @@ type Engine struct {
 	flaws       Flaws
 	started     time.Time
 	failLoads   bool
+	sourceLost  bool
 	beforeReply func(path string)
 	queries     []Query
 }
@@ -135,8 +136,11 @@ func (e *Engine) Stall(id string, at int64) { e.with(func() { e.stalled[id] = at
 // Gain has the Engine hold an id that it was not told to load.
 func (e *Engine) Gain(id, name string) { e.with(func() { e.held[id] = name }) }
 
-// FailLoads makes the loads of ids that it lacks fail, or work again.
+// FailLoads makes every load fail, or work again. That shows a load which should never have been sent.
 func (e *Engine) FailLoads(fail bool) { e.with(func() { e.failLoads = fail }) }
+
+// LoseSource makes the loads of ids that it lacks fail. It accepts the others, as every engine must.
+func (e *Engine) LoseSource() { e.with(func() { e.sourceLost = true }) }
 
 // BeforeReply has do called after each request's work, and before its reply. It leaves out unloads of no ids.
 func (e *Engine) BeforeReply(do func(path string)) { e.with(func() { e.beforeReply = do }) }
@@ -207,11 +211,14 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 		}
 		return http.StatusOK, map[string]any{"server": e.name, "store_identity": e.store, "ids": slices.Collect(maps.Keys(e.held)), "progress": progress}
 	case "/load":
+		if e.failLoads {
+			return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}
+		}
 		for _, s := range r.Segments {
-			if e.failLoads && e.held[s.ID] == "" {
-				return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}
-			}
 			if e.held[s.ID] == "" {
+				if e.sourceLost {
+					return http.StatusInternalServerError, map[string]any{"error": "the segment's source is gone"}
+				}
 				e.held[s.ID] = s.Segment
 				e.growing[s.ID] = s.Growing
 			}
