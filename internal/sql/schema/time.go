@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // Unit is what an integer time counts, from the start of 1970 in UTC.
@@ -80,15 +81,7 @@ func (t *Table) TimeUnit() Unit {
 // A value with no zone is taken as UTC. Infinity is beyond every int64, so only an open side holds it.
 func (t *Table) Millis(value string) string {
 	column, _ := t.Column(t.Time)
-	count, unit := value, t.Unit
-	switch {
-	case column.Type == "DATE":
-		count, unit = "("+value+" - DATE '1970-01-01')", Days
-	case strings.HasSuffix(column.Type, "_NS"):
-		count, unit = "epoch_ns("+value+")", Nanoseconds
-	case IsTemporal(column.Type):
-		count, unit = "epoch_us("+value+")", Microseconds
-	}
+	count, unit := t.count(value)
 	// Division cuts toward zero, so the sum is first made positive.
 	const far = "100000000000000000000000000000"
 	millis := fmt.Sprintf("((%s)::HUGEINT * %d + %s000000) // 1000000 - %[3]s", count, nanosIn[unit], far)
@@ -96,4 +89,34 @@ func (t *Table) Millis(value string) string {
 		return fmt.Sprintf("CASE %s WHEN 'infinity' THEN %s WHEN '-infinity' THEN -%[2]s ELSE %s END", value, far, millis)
 	}
 	return "(" + millis + ")"
+}
+
+// During returns SQL for whether the [Table.Millis] of a value is in a range. It divides nothing, which would take most of a scan's time.
+func (t *Table) During(value string, r Range) string {
+	count, unit := t.count(value)
+	first, last := unit.Counts(r)
+	condition := "true"
+	if r.Start != placement.NoStart {
+		condition += fmt.Sprintf(" AND %s >= %d", count, first)
+	}
+	if r.End != placement.NoEnd {
+		condition += fmt.Sprintf(" AND %s <= %d", count, last)
+	}
+	if column, _ := t.Column(t.Time); IsTemporal(column.Type) {
+		return fmt.Sprintf("CASE %s WHEN 'infinity' THEN %t WHEN '-infinity' THEN %t ELSE %s END", value, r.End == placement.NoEnd, r.Start == placement.NoStart, condition)
+	}
+	return condition
+}
+
+// count returns SQL for a finite value of the time column's type as an integer, and what that counts.
+func (t *Table) count(value string) (string, Unit) {
+	switch column, _ := t.Column(t.Time); {
+	case column.Type == "DATE":
+		return "(" + value + " - DATE '1970-01-01')", Days
+	case strings.HasSuffix(column.Type, "_NS"):
+		return "epoch_ns(" + value + ")", Nanoseconds
+	case IsTemporal(column.Type):
+		return "epoch_us(" + value + ")", Microseconds
+	}
+	return value, t.Unit
 }

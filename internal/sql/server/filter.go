@@ -32,7 +32,7 @@ func (r *replica) shown(table *schema.Table, filter order.Filter, during schema.
 		return " WHERE " + passes
 	}
 	// DuckDB promises no order among conditions, and a hidden row's time may fail to convert. The first is there to skip row groups.
-	return fmt.Sprintf(" WHERE %s AND CASE WHEN %[1]s THEN %s END", passes, inRange(table.Millis("("+r.value(table, time, terms)+")"), during))
+	return fmt.Sprintf(" WHERE %s AND CASE WHEN %[1]s THEN %s END", passes, table.During("("+r.value(table, time, terms)+")", during))
 }
 
 // valueToFilter is [replica.value], but a value that cannot be converted fails only if it could be one of some texts. Otherwise it is NULL.
@@ -49,16 +49,4 @@ func (r *replica) valueToFilter(table *schema.Table, want duck.Column, texts []s
 	}
 	// A value converts only if the way back gives it again. So each row that the filter shows has one of asStored.
 	return fmt.Sprintf("CASE WHEN %s IN (%s) OR %[1]s::VARCHAR IN (%[3]s) THEN %s END", stored, strings.Join(asStored, ", "), strings.Join(asText, ", "), value)
-}
-
-// inRange is the condition that some milliseconds are in a range. An open side holds infinity too.
-func inRange(millis string, during schema.Range) string {
-	condition := "true"
-	if during.Start != placement.NoStart {
-		condition += fmt.Sprintf(" AND %s >= %d", millis, during.Start)
-	}
-	if during.End != placement.NoEnd {
-		condition += fmt.Sprintf(" AND %s < %d", millis, during.End)
-	}
-	return condition
 }

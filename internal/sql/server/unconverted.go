@@ -53,6 +53,6 @@ func (e *engine) runHalf(ctx context.Context, o *order.Order, request *dataserve
 
 // within narrows rows to a request's range. timeless is the condition for those with no time.
 func within(table *schema.Table, rows string, request *dataserver.Request, timeless string) string {
-	condition := inRange(table.Millis(duck.Name(table.Time)), schema.Range{Start: request.Start, End: request.End})
+	condition := table.During(duck.Name(table.Time), schema.Range{Start: request.Start, End: request.End})
 	return fmt.Sprintf("FROM (%s) WHERE CASE WHEN %s IS NULL THEN %s ELSE %s END", rows, duck.Name(table.Time), timeless, condition)
 }
