@@ -37,7 +37,10 @@ func TestNoNameOrCallIsLeftToDuckDB(t *testing.T) {
 	}
 	conn := connect(t, s.postgres())
 	expect(t, conn, "[[id integer device]]", "SELECT attname, atttypid::regtype, to_regclass('device') FROM pg_attribute WHERE attrelid = 'device'::regclass AND attnum > 0")
-	for _, query := range []string{"SELECT n::regtype FROM %s ORDER BY 1", "SELECT DISTINCT n::regtype FROM %s ORDER BY 1", "SELECT t FROM (SELECT n::regtype AS t FROM %s) s ORDER BY t"} {
+	for _, query := range []string{
+		"SELECT n::regtype FROM %s ORDER BY 1", "SELECT DISTINCT n::regtype FROM %s ORDER BY 1",
+		"SELECT n::regtype FROM %s GROUP BY 1 ORDER BY 1", "SELECT t FROM (SELECT n::regtype AS t FROM %s) s ORDER BY t",
+	} {
 		expect(t, conn, "[[bigint] [text] [date]]", fmt.Sprintf(query, "(VALUES (25), (20), (1082)) v(n)"))
 	}
 	expect(t, conn, "[[1]]", "SELECT count(*) FROM device d ANTI JOIN orders o ON o.device_id = d.id")

@@ -54,7 +54,7 @@ func TestTextBesideACastOfAColumnIsRefusedOnlyIfItCouldBeMisread(t *testing.T) {
 			", a AS (SELECT $1 AS v) SELECT hour(a.v::timestamp) FROM a",
 			"SELECT hour(p.v::timestamp) FROM (FROM (SELECT $1 AS v)) p",
 			"SELECT hour(max(b::timestamp)) FROM (VALUES (1, NULL), (2, trim($1))) p(a, b)",
-			"SELECT hour(col0::timestamp) FROM (VALUES ($1))",
+			"SELECT hour(column1::timestamp) FROM (VALUES ($1))",
 			"SELECT hour(v::timestamp) FROM unnest([$1]) p(v)",
 			"SELECT hour(unnest::timestamp) FROM unnest([$1])",
 			"SELECT hour(#1::timestamp) FROM (SELECT $1)",

@@ -88,6 +88,8 @@ func (r *rewriter) groupedByKeys(query syntax.Node, groups []value) syntax.Node 
 		}
 		if key, isText := r.keyOf(group); isText {
 			keys[at] = key.node
+		} else if number, isObject := r.objectNumber(group); isObject { // The group may be its name, and ORDER BY goes by this.
+			keys[at] = number.node
 		}
 	}
 	return query.WithGroupsBeside(keys)

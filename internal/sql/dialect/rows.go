@@ -51,14 +51,41 @@ func (s *scope) compared(join syntax.Node, rel *relation) string {
 		}
 	}
 	for _, condition := range syntax.Conditions(join.Child("condition")) {
-		if condition.Class() != "COMPARISON" || strings.Contains(condition.Type(), "DISTINCT") {
-			continue
-		}
-		for _, side := range slices.DeleteFunc([]syntax.Node{condition.Child("left"), condition.Child("right")}, func(n syntax.Node) bool { return n.Class() != "COLUMN_REF" }) {
-			if m, _ := s.meaningOf(side); m.at == s && m.column != nil && m.column.sides == nil && m.column.source == rel.sent {
+		for _, name := range neededBy(condition) {
+			if m, _ := s.meaningOf(name); m.at == s && m.column != nil && m.column.sides == nil && m.column.source == rel.sent {
 				return m.column.name
 			}
 		}
 	}
 	return ""
+}
+
+// passesNull has calls whose result is NULL if any argument is.
+var passesNull = []string{"+", "-", "*", "/", "%", "~~", "~~*", "lower", "upper", "trim", "date_trunc", "timezone", "to_char", extractName, calledPrefix + "date"}
+
+// neededBy returns columns of which none can be NULL if an expression is true.
+func neededBy(n syntax.Node) []syntax.Node {
+	if n.Type() == "COMPARE_BETWEEN" { // Only as a whole condition: it can be false with a NULL bound.
+		return slices.Concat(passedOnBy(n.Child("input")), passedOnBy(n.Child("lower")), passedOnBy(n.Child("upper")))
+	}
+	return passedOnBy(n)
+}
+
+// passedOnBy returns columns that make an expression NULL if they are.
+func passedOnBy(n syntax.Node) (columns []syntax.Node) {
+	var operands []syntax.Node
+	switch {
+	case n.Class() == "COLUMN_REF":
+		return []syntax.Node{n}
+	case n.Class() == "CAST":
+		operands = []syntax.Node{n.Child("child")}
+	case n.Class() == "COMPARISON" && !strings.Contains(n.Type(), "DISTINCT"):
+		operands = []syntax.Node{n.Child("left"), n.Child("right")}
+	case slices.Contains(passesNull, n.Function()):
+		operands = n.Arguments()
+	}
+	for _, operand := range operands {
+		columns = append(columns, passedOnBy(operand)...)
+	}
+	return columns
 }

@@ -190,6 +190,7 @@ func (r *rewriter) merge(n syntax.Node, left, right relation, s *scope) relation
 	return joined
 }
 
+// values returns a subquery, since only that can give the columns PostgreSQL's names. DuckDB's are col0 and so on.
 func (r *rewriter) values(n syntax.Node, s *scope) (syntax.Node, relation) {
 	rows, _ := n["values"].([]any)
 	var columns [][]value
@@ -202,19 +203,22 @@ func (r *rewriter) values(n syntax.Node, s *scope) (syntax.Node, relation) {
 		}
 	}
 	var rel relation
+	var names []string
 	rewritten := make([]any, len(rows))
 	for i, items := range columns {
 		if len(items) != len(rows) {
 			return n, relation{open: true} // DuckDB will say that the rows differ in length.
 		}
 		items, k := r.unify(items)
-		rel.columns = append(rel.columns, column{name: "col" + strconv.Itoa(i), kind: k})
+		names = append(names, "column"+strconv.Itoa(i+1))
+		rel.columns = append(rel.columns, column{name: names[i], kind: k})
 		for at, item := range items {
 			row, _ := rewritten[at].([]any)
 			rewritten[at] = append(row, item.node)
 		}
 	}
-	return n.With(syntax.Node{"values": rewritten}), rel
+	all := syntax.Select([]syntax.Node{syntax.Star("")}, n.With(syntax.Node{"values": rewritten}))
+	return syntax.Derived(all, n.Text("alias")).With(syntax.Node{"column_name_alias": syntax.List(names...)}), rel
 }
 
 // generator is for unnest, range and generate_series. As in PostgreSQL, an alias names the one column too.
