@@ -47,6 +47,9 @@ func (r *revision) handOnWithin(steps int, empty []*revised) []Entry {
 func (r *revision) handToAllLists(spent []cohort, steps int, mayGiveUp bool) bool {
 	r.readLists()
 	r.markLists()
+	for _, c := range spent {
+		r.markChased(c)
+	}
 	r.steps = 0
 	for _, c := range spent { // The latest goes first, so that each list is complete before it is handed on.
 		if r.handToLists(c); mayGiveUp && r.steps > steps {

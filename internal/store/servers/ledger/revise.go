@@ -173,6 +173,17 @@ func (r *revision) markLists() {
 	}
 }
 
+// markChased has the lists of growing copies follow their streams, also where those copies go now. An earlier list may take them in.
+func (r *revision) markChased(spent cohort) {
+	for _, e := range spent {
+		for _, end := range e.Ends {
+			if l := r.lists[end]; l != nil && e.Growing {
+				l.chased = true
+			}
+		}
+	}
+}
+
 // handToLists puts the successors of some segments in their place, in the earlier lists that have them.
 func (r *revision) handToLists(spent cohort) {
 	table := spent[0].Table
@@ -267,7 +278,7 @@ func (r *revision) leadsNowhere(s successor) bool {
 	return !listed
 }
 
-// edits removes nothing before all that it has handed on is written.
+// edits removes nothing before all that it has handed on is written. spent must have the latest first.
 func (r *revision) edits(spent []Entry) (edits []Edit) {
 	var unneeded []Edit
 	for _, l := range r.lists {
@@ -285,7 +296,9 @@ func (r *revision) edits(spent []Entry) (edits []Edit) {
 			edits = append(edits, e.onto)
 		}
 	}
-	for _, e := range spent {
+	// A leader may die between any two edits. An entry that is left still names its copies,
+	// so it needs the later ones that lead to their successors. Hence the earliest goes first.
+	for _, e := range slices.Backward(spent) {
 		edits = append(edits, Fixed(placement.Fact{Key: e.key()}))
 	}
 	return append(edits, unneeded...)
