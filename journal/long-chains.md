@@ -82,6 +82,8 @@ So a table whose segments are all sealed and confirmed, and whose entries lead t
 
 - **Nothing slows writers.** In both of those runs entries came faster than they went, and the member was killed at a cap of 6,000 MiB after the load had ended.
   The next thing to try is to pace changes at the sequencer's door once the ledger is large. That never stops a writer for good. It must first be measured against [the burst](burst.md), which leaves a million facts.
+  `TestWritersAreSlowedAsLeavingCopiesPileUp` shows the lack of pacing, at 3,000 entries.
 - A table with a growing or unconfirmed segment is still traced, at 7 to 16 µs an entry. So a chain of one or two million there cannot be unloaded.
 - A drain weighs its server's entries while writers wait: about 3 s for 200,000.
 - If an old copy of a name stays while two contents take turns, each change passes over its segment's entries. The benchmark could not make 200,000 such in five minutes.
+- A server that dies just after it was allowed an unload keeps the rest short until its entry ends. With a large ledger, revisions then take most of a core.
