@@ -87,3 +87,5 @@ So a table whose segments are all sealed and confirmed, and whose entries lead t
 - A drain weighs its server's entries while writers wait: about 3 s for 200,000.
 - If an old copy of a name stays while two contents take turns, each change passes over its segment's entries. The benchmark could not make 200,000 such in five minutes.
 - A server that dies just after it was allowed an unload keeps the rest short until its entry ends. With a large ledger, revisions then take most of a core.
+- A dead server's copy of a crowded name gives way to heirs, which do not say that it was listed. If the server crashed within a minute of loading it, it then keeps that copy in doubt for a day.
+  Release 0.7 did that only past 512 entries. See `TestADeadServersCopyOfACrowdedNameIsKnownToHaveBeenListed`.
