@@ -10,4 +10,4 @@
 
 **Test.** `TestTheCheckOfOffsetsReadsOnlyNamesAndNoneInAHandover`, `TestHalvesShareNoOffset`.
 
-**Cost.** A change that brings new offsets still reads each name: about 75 ms for 60,000 on that machine. A handover took 6 to 41 ms there.
+**Cost.** A change that brings new offsets still reads each name: 0.6 to 1.1 s for those 400,000 on that machine. A handover takes about 10 ms there.

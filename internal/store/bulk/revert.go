@@ -106,10 +106,12 @@ func (r *reversion) leave(units []unit) {
 
 func (r *reversion) settle(ctx context.Context) error {
 	var tries overtakings
+	var last string
 	for {
 		err := r.attempt(ctx)
-		// An op turns invalid if a server that it names has been retired meanwhile.
-		overtaken := refusal.Is(err, refusal.Changed) || refusal.Is(err, refusal.Invalid)
+		// An op turns invalid if a server that it names has been retired meanwhile. One that is so again was not overtaken.
+		overtaken := refusal.Is(err, refusal.Changed) || refusal.Is(err, refusal.Invalid) && err.Error() != last
+		last = fmt.Sprint(err)
 		if !overtaken || errors.Is(err, errHalved) || tries.tooMany(r.result.Kept) {
 			return err
 		}
