@@ -11,3 +11,5 @@
 
 **What is left.** A table's first rebuild is missed if all that it dropped came after the backup too. So is a table's first reuse of a stream's name, if that name is new since the backup,
 and a cluster's first real engine, unless it serves SQL. The last option would close the first of these.
+
+**A test that had to change.** `TestLossOfEveryDiskIsRolledForwardFromARouter` adds one segment and drops another after its backup, which a router cannot tell from a rebuild. It required the next plain add to pass. It now requires the refusal, settles the table as the report says, and goes on as before.

@@ -145,6 +145,12 @@ func TestLossOfEveryDiskIsRolledForwardFromARouter(t *testing.T) {
 		t.Fatalf("after version %d, the report is %+v", s.latest, report)
 	}
 	s.start(first)
+	// One segment went and another came, and no router knows whether that was a rebuild.
+	_, err := s.through(first).Apply(s.patient(), client.Change{Ops: []client.Op{addOp("late")}})
+	if !slices.Equal(report.Unsettled, []string{table}) || !strings.Contains(fmt.Sprint(err), "rebuilds_settled") {
+		t.Fatalf("the report has %q unsettled, and a file that such a rebuild may have read got %v", report.Unsettled, err)
+	}
+	s.apply(nil, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{"rebuilds_settled": fmt.Sprint(report.Epoch)}})
 	s.add()
 	s.hasEverything()
 }
