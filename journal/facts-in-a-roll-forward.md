@@ -13,3 +13,4 @@
 and a cluster's first real engine, unless it serves SQL. The last option would close the first of these.
 
 **A test that had to change.** `TestLossOfEveryDiskIsRolledForwardFromARouter` adds one segment and drops another after its backup, which a router cannot tell from a rebuild. It required the next plain add to pass. It now requires the refusal, settles the table as the report says, and goes on as before.
+A model that had not written it checked that it is as strict.

@@ -64,3 +64,5 @@ The new leader's epoch in the place would have shown that return too. But a clea
 - A tape ends with its process. A sealer still saves its rows when it meets a loss, but a new `ingest` does not look for that file.
 - A gap is remembered only until the partition's next one, and not for a partition that a new topic lacks.
 - After two unclean elections, Kafka may name a later parting than the true one. Finding that needs every epoch of what is sealed. For the same reason, only the last epoch of a log that was left is known again when it returns.
+
+**Three elections.** A place remembers only where it last left an epoch. A second reader, a model, found that this is too early once the table has read on in that epoch, and a third election cuts it again. `TestAThirdElectionRepeatsNoRecordOfTheFirstLeader` shows it.

@@ -12,3 +12,5 @@ and said nothing. Restarting the member with current flags then stopped the stor
 **Test.** `TestTheOldFlagsOfARecoveredMemberDoNotBecomeTheStores`.
 
 **Cost.** A founder that has missed a change of members must be restarted with current flags, and says so.
+
+**What is left.** A second reader, a model, found that old flags still win if the followers have the same ones. `TestAFollowerOfARecoveryTakesNoMembersThatItKnowsToBeGone` shows it.
