@@ -83,7 +83,7 @@ func timeFlag(cmd *cobra.Command, name, usage string, set func(int64)) {
 // swapCommand gives cmd the flags of some terms, and has it make the change that order then returns.
 func swapCommand(cmd *cobra.Command, done string, terms *swap.Terms, order func() (swap.Maker, error)) *cobra.Command {
 	cmd.Flags().Uint64("committed-since", 0, "")
-	cobra.CheckErr(cmd.Flags().MarkDeprecated("committed-since", "and has no effect: servers are asked what each growing segment has"))
+	cobra.CheckErr(cmd.Flags().MarkHidden("committed-since")) // It has no effect. A notice of that would spoil --json.
 	cmd.Flags().StringArrayVar(&terms.Keep, "keep", nil, "a `segment` that shares no row with the other half as this leaves it, and so stays and is read whole; may repeat")
 	cmd.Flags().BoolVar(&terms.Force, "force", false, "pass the store's guards of last copies")
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what would move or what is in the way, and change nothing")
